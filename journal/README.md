@@ -125,6 +125,7 @@ Runs of the whole system. The current figures are in the manual.
 - [The finders' reproductions against version 4](measurements/reproductions-of-version-4.md)
 - [Faults on separate machines](measurements/separate-machine-faults.md)
 - [A tenth of the cluster on separate machines](measurements/separate-machine-scale.md)
+- [Where the time of the main job goes](measurements/where-the-time-goes.md)
 - [Writes with shared rounds and deferred merges](measurements/writes-of-version-4.md)
 
 ## Bugs
@@ -223,6 +224,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A copy from before the cluster grew served alone](bugs/copy-from-before-growth-serves-alone.md)
 - [After a crash, a node searched with the synonyms or weights that it had replaced (partly open)](bugs/crash-reverts-search-settings.md)
 - [The record of a restore that was killed during creation stayed for good](bugs/creation-record-outlives-restore.md)
+- [Deletions freed nothing on a full disk whose last checkpoint had all rows](bugs/current-checkpoint-keeps-disk-full.md)
 - [The cursor of another sort key was accepted](bugs/cursor-of-another-sort-key.md)
 - [One broken link failed the writes through a node](bugs/cut-link-to-leader-fails-writes.md)
 - [A one-node cluster took damage to its last acknowledged batch for a torn write](bugs/damaged-last-batch-passes-as-torn.md)
@@ -335,6 +337,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [The first write through a moved alias counted as a retry](bugs/first-write-through-alias-counts-as-retry.md)
 - [A flapping node leaves shards without a leader for up to 2.5 s](bugs/flapping-node-delays-failover.md)
 - [An `offset` page ignored the replicas of a forwarded page](bugs/forwarded-page-has-another-hash.md)
+- [The retry of a mass deletion crashed its node during a split](bugs/forwarded-search-names-unknown-shard.md)
 - [A forwarded search waited for an owner that could not answer](bugs/forwarded-search-waits-for-owner.md)
 - [A write that was forwarded over a stalled link waited until its deadline](bugs/forwarded-write-waits-for-deadline.md)
 - [A search forwarded to a node that has missed the upgrade](bugs/forwarding-across-an-upgrade.md)
@@ -421,6 +424,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A delayed write of `reembed_documents` passed the fence of a new target](bugs/late-copy-passes-fence-of-new-target.md)
 - [A delayed write of `reembed_documents` restores a deleted document](bugs/late-copy-restores-deleted-document.md)
 - [Late finds in deletions and upgrades](bugs/late-finds-in-deletions-and-upgrades.md)
+- [An import that resumed late stopped at every batch](bugs/late-import-stops-at-own-rows.md)
 - [A read during a split blamed the metadata group](bugs/late-read-blames-metadata-group.md)
 - [After one slow upload, a later restore selected an old backup](bugs/late-restore-record-selects-old-backup.md)
 - [An import that resumed after ten minutes undid its own later rows](bugs/late-resume-undoes-versioned-row.md)
@@ -488,6 +492,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An open search outlived the rotation of its admin key](bugs/open-read-outlives-admin-key.md)
 - [A request that was open during a revocation still ran](bugs/open-request-outlives-revocation.md)
 - [A reindex of bulk-loaded documents took quadratic time](bugs/ordered-keys-cluster-in-hash-tables.md)
+- [The original of an adopted directory displaces its successor](bugs/original-displaces-adopted-successor.md)
 - [The repair of two replicas kept an outdated one](bugs/outdated-survivor-of-two-replicas.md)
 - [A segment from a much larger disk made a node full early](bugs/oversized-segment-fills-reserve.md)
 - [Padded greetings delayed restarts on slow links](bugs/padded-greetings-saturate-link.md)
@@ -571,6 +576,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Health reports no leader for a shard behind one cut link](bugs/red-health-behind-cut-link.md)
 - [Health was red in a reindex without a fault](bugs/red-health-without-a-fault.md)
 - [`reembed_documents` accepted a cursor after its target was created again](bugs/reembedding-accepts-cursor-of-dropped-target.md)
+- [A repeated `reembed_documents` failed on documents with many chunk vectors](bugs/reembedding-exceeds-response-limit.md)
 - [`reembed_documents` reverted edits if its source was its target](bugs/reembedding-into-source-reverts-edits.md)
 - [A re-embedding did not notice that its target had lost external versions](bugs/reembedding-misses-lost-external-versions.md)
 - [A re-embedding got `invalid_token` instead of `CursorExpiredError`](bugs/reembedding-misses-lost-split.md)
@@ -642,6 +648,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A retired shard of a dropped collection acknowledged writes](bugs/retired-shard-acknowledges-after-drop.md)
 - [The retry of a creation describes the collection's later state](bugs/retried-creation-describes-later-state.md)
 - [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
+- [A retry applied again after a forced recovery of a replaced shard](bugs/retry-after-recovery-of-replaced-shard.md)
 - [A keyed retry writes purged text to the log again](bugs/retry-logs-purged-text.md)
 - [Does the simulator fail without the fixes?](bugs/reverted-fixes.md)
 - [Revocations waited for lost nodes, and not for removed nodes that still ran](bugs/revocation-and-lost-nodes.md)
@@ -690,6 +697,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A session reported a transient failure as `invalid_token`](bugs/session-hides-transient-error.md)
 - [A session could miss its own writes after its alias moved](bugs/session-misses-copies-after-alias-move.md)
 - [A session with over 8,192 tokens could never search again](bugs/session-with-many-tokens-never-recovers.md)
+- [Shards that were created after a forced recovery never elected a leader](bugs/shards-founded-on-lost-disks.md)
 - [A short deadline on a healthy cluster got `no_quorum`](bugs/short-deadline-gets-no-quorum.md)
 - [A short prefix ranked below typing errors](bugs/short-prefix-ranks-below-typing-error.md)
 - [A reindex never ended while commits were slow (partly open)](bugs/slow-cluster-aborts-every-switch.md)
@@ -707,11 +715,13 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A small disk stays full with little live data](bugs/small-disk-stays-full.md)
 - [Overwrites below 4 KiB fill a small disk](bugs/small-overwrites-fill-small-disk.md)
 - [A snapshot on a slow link never stored a byte](bugs/snapshot-never-ends-on-slow-link.md)
+- [Replicas from snapshots opened without regard to the memory limit](bugs/snapshots-bypass-memory-admission.md)
 - [`sort` dropped the ticket with the searched id](bugs/sort-drops-identifier-match.md)
 - [A sorted vector search's result set depended on `limit`](bugs/sorted-result-set-depends-on-limit.md)
 - [The advised `--source-node` discarded newer replicas of other shards](bugs/source-node-discards-newer-replicas.md)
 - [`recover --source-node` never finishes if that node missed a drop](bugs/source-node-missed-drop.md)
 - [A split that met the switch of a reindex got a 404](bugs/split-at-reindex-switch-denies-collection.md)
+- [An import that resumed behind a body limit undid its own later rows](bugs/split-batch-undoes-versioned-row.md)
 - [The children of a split needed several elections](bugs/split-children-contest-election.md)
 - [The console showed twice the size during a split](bugs/split-children-count-shared-files-twice.md)
 - [The children of a split were not checked for divergence](bugs/split-children-inherit-unequal-hashes.md)
@@ -746,6 +756,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A tenant deletion misreported its second step](bugs/tenant-deletion-misreports-synonyms.md)
 - [The clients cannot delete some tenants through nodes of earlier releases](bugs/tenant-deletion-needs-new-route.md)
 - [One tenant takes the whole write allowance](bugs/tenant-takes-write-allowance.md)
+- [Tests that raced with background work](bugs/tests-race-with-background-work.md)
 - [A few single writes kept a disk without headroom from counting as full](bugs/throttled-disk-never-counts-as-full.md)
 - [`min_vector_score` gave a far document the similarity of a near one](bugs/tied-hit-gets-other-vector-score.md)
 - [Ids ordered equal scores past the window](bugs/ties-past-the-window.md)
@@ -761,6 +772,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An invalid Day.js date removed a key](bugs/typescript-invalid-date-becomes-null.md)
 - [The TypeScript client sends some idempotency keys as Latin-1](bugs/typescript-key-sent-as-latin-1.md)
 - [Two invalid tenants became one](bugs/typescript-merges-invalid-tenants.md)
+- [The TypeScript client's repeated write conflicted if its vector had a negative zero](bugs/typescript-negative-zero.md)
 - [The TypeScript client reads arguments after the call has returned](bugs/typescript-reads-arguments-late.md)
 - [A filter with a symbol key became `{}`](bugs/typescript-symbol-key-widens-filter.md)
 - [`toJSON` bypassed the check of a filter](bugs/typescript-to-json-widens-filter.md)

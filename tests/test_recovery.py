@@ -1,6 +1,7 @@
 """Plans that use another node's metadata, and the return of a lost node."""
 
 import base64
+import shutil
 import signal
 import time
 import zlib
@@ -16,6 +17,27 @@ from support.network import PartitionableCluster, list_cut_links
 from support.proxy import Proxy, ProxyResponse
 from support.requests import encode_json, encode_lines
 from support.system import BINARY, get_release_binary, poll_until, run_checked_command, run_command, wait_until
+
+
+def test_no_shard_is_founded_on_the_disks_that_a_recovery_has_named_as_lost():
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        for node in (2, 3):
+            cluster.stop_node(node)
+            shutil.rmtree(cluster.get_data_directory(node))
+        cluster.force_recovery(1, [2, 3])
+        requests = [("PUT", "/v1/collections/articles", {"dimensions": 2}), ("POST", f"{collection}/reindex", {})]
+        for method, path, body in requests:
+            response = cluster.send(1, method, path, body, timeout=40)
+            assert response.status == 503 and "without the nodes [2, 3]" in str(response.body), response
+        cluster.create_collection("notes", replicas=1)
+        for node in (2, 3):
+            cluster.start_node(node)
+        for method, path, body in requests:
+            wait_until(
+                partial(lambda *request: cluster.send(1, *request, timeout=40).status == 200, method, path, body)
+            )
+        cluster.wait_until_green()
 
 
 def test_recreated_shards_begin_at_the_cluster_version():

@@ -13,7 +13,6 @@
 **Cost.** None measured.
 
 **What its tester found.** `balance: 0 TO 5`, `sku:(a TO c)` and `status:NOT -closed` still matched nothing, and are a 400 now.
-`id:>5` stays open (`test_numeric_bound_of_ids_is_applied_or_refused`): it is right for a metadata key `id`, and no filter compares a document's id as a number.
 
 **What a later tester found.** A range with a quoted bound, as in `name:("alice" TO "mary")`, and a range, list or single quotes after a space, as in `priority: 1..3`, were still read as words. They are a 400 now.
 Prose such as `Re: refund, please` or `Re: [refund]` stays words. The new cases of `test_other_operators_are_refused` failed before.

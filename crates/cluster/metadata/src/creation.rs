@@ -76,7 +76,7 @@ pub fn plan_collection<Condition: Ord>(
     };
     settings.check_vector_type(state.version)?;
     settings.check_max_shard_documents(state.version)?;
-    let mut shards = place_shards(state, &settings, get_condition);
+    let mut shards = place_shards(state, &settings, get_condition)?;
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     let mut collection = Collection {
         id,
