@@ -382,7 +382,10 @@ def test_deletion_never_reads_a_condition_as_a_word_that_spares_nothing(cluster)
             ["log", "other"],
         ),
         (["4xx:retry", "env=prod", "状態\uff1a保留"], ["kept", "other"]),
-        (["2fa:false", "10:30", '"https://example.com/?a=b"', '"std::vec"', '"Fwd:"'], ["kept", "log", "other"]),
+        (
+            ["2fa:false", "10:30", '"https://example.com/?a=b"', '"std::vec"', '"C:\\tmp"', '"Fwd:"'],
+            ["kept", "log", "other"],
+        ),
     ]:
         for condition in conditions:
             for response in delete_all_but(condition, dry_run=True):

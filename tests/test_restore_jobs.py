@@ -422,6 +422,9 @@ def test_interrupted_merge_at_version_3_takes_no_later_backup_after_the_upgrade(
         assert "restore of backup 000001" in result.stderr
         restore_backup(cluster, tmp_path, "--merge", "--backup=1")
         assert len(cluster.scroll_documents(collection)) == 20
+        # Only the command of version 3 clears its record.
+        result = run_command("restore", tmp_path, "--url", cluster.get_url(), "--merge")
+        assert result.returncode == 1 and "delete unfinished-restores/" in result.stderr
         shutil.rmtree(tmp_path / "unfinished-restores")
         restore_backup(cluster, tmp_path, "--merge")
 
