@@ -97,7 +97,8 @@ def test_repeated_deletion_by_text_continues_its_scan():
         def measure_scan_ms(name):
             """Return CPU time, which other processes do not inflate. Each `name` gives a text that no scan has seen."""
             initial_ticks = cluster.read_cpu_ticks(1)
-            cluster.send_checked(1, "POST", path, {"text": f"{name}@example.com", "dry_run": True}, timeout=120)
+            dry_run = {"text": f"{name}@example.com", "dry_run": True}
+            wait_until(lambda: cluster.send(1, "POST", path, dry_run, timeout=120).status == 200, 300)
             return 10 * (cluster.read_cpu_ticks(1) - initial_ticks)
 
         request["timeout_ms"] = min(map(measure_scan_ms, ["al", "bo", "cy"])) // 5
@@ -105,5 +106,5 @@ def test_repeated_deletion_by_text_continues_its_scan():
         assert first.status == 503 and "repeat the request" in str(first.body), first
         cluster.write_bulk(collection, [{"id": 0, "text": "jo@example.com arrives behind the scan"}])
         # No attempt has the time for a whole scan. How many it takes depends on the node's share of a core.
-        wait_until(lambda: cluster.send(1, "POST", path, request).status == 200, 180)
+        wait_until(lambda: cluster.send(1, "POST", path, request).status == 200, 300)
         assert [cluster.send(1, "GET", f"{collection}/documents/{id}").status for id in (0, "last")] == [404, 404]

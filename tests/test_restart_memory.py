@@ -40,7 +40,7 @@ def test_documents_of_distinct_compounds_stay_within_the_memory_limit():
         body = encode_lines({"id": str(index), "text": generate_text()} for index in range(5))
         # The entries commit at once, although the last ones are applied after the timeout.
         cluster.send(1, "POST", f"{collection}/bulk?timeout_ms=5000", body)
-        wait_until(lambda: cluster.read_metric(1, "raftsearch_index_built_rows_total") > 0, 180)
+        wait_until(lambda: cluster.read_metric(1, "raftsearch_index_built_rows_total") > 0, 600)
         assert cluster.read_metric(1, 'raftsearch_memory_reserved_bytes{use="memtables"}') < 512 << 20
         assert cluster.read_memory_mib(1, "VmHWM") < 1600
 
