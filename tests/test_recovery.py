@@ -26,7 +26,10 @@ def test_no_shard_is_founded_on_the_disks_that_a_recovery_has_named_as_lost():
             cluster.stop_node(node)
             shutil.rmtree(cluster.get_data_directory(node))
         cluster.force_recovery(1, [2, 3])
-        requests = [("PUT", "/v1/collections/articles", {"dimensions": 2}), ("POST", f"{collection}/reindex", {})]
+        requests = [
+            ("PUT", "/v1/collections/articles", {"dimensions": 2}),
+            ("POST", f"{collection}/reindex", {"shards": 2}),
+        ]
         for method, path, body in requests:
             response = cluster.send(1, method, path, body, timeout=40)
             assert response.status == 503 and "without the nodes [2, 3]" in str(response.body), response
