@@ -11,4 +11,12 @@ has halted another, because that attempt's step still finishes once there is spa
 
 **Tests.** `step_names_a_disk_that_is_too_full_for_its_checkpoint` and `survivor_with_a_full_disk_stores_the_plan_and_is_not_preferred`. The finder's script gets the error after 4.2 s.
 
+The first test ran only seed 0, and failed for 5 of the seeds 1 to 40. A model traced that to its set-up, which now passes the seeds 0 to 99 with unchanged assertions:
+
+| Seed | Cause | Set-up now |
+|---|---|---|
+| 2 | The last batch was in a segment before the disk filled. The remaining state needed no file, so the recovery rightly succeeded | Builds are delayed, like checkpoints |
+| 6, with only that change | The survivor appended the last batch to the full disk. That released the reserve to the other program, and the error rightly said that the plan does not fit | The disk fills 100 ms after the batch |
+| 16, with both changes | The node freed about 200 KB a second after the disk had filled, and used them before the other program did | The earlier batches' merges end first |
+
 **Cost.** None measured. A checkpoint that is larger than the reserve file still needs space from the operator.

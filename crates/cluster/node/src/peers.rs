@@ -13,7 +13,7 @@ use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::{COORDINATOR_SERVICE, REGISTRATION_SERVICE};
 use raftsearch_protocol::{
-    CallTimes, ForwardCall, LeaderAction, Request, Response, SearchCall, decode_message, encode_message,
+    CallTimes, ForwardCall, LeaderAction, Refusal, Request, Response, SearchCall, decode_message, encode_message,
 };
 use raftsearch_replica::{MAX_INLINE_RESPONSE_BYTES, Origin, ReplyTarget, Service};
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Runtime};
@@ -136,15 +136,24 @@ impl Cluster for Peers {
     }
 }
 
+/// Returns the entry that `request` proposes.
+fn get_proposal(request: &Request) -> Option<&Bytes> {
+    match request {
+        Request::Leader { action: LeaderAction::Propose(entry), .. }
+        | Request::Relay { action: LeaderAction::Propose(entry), .. } => Some(entry),
+        _ => None,
+    }
+}
+
+/// Returns whether `response` reports an overload. A step that ends at its deadline has the same response.
+fn is_overload(response: &Response) -> bool {
+    matches!(response, Response::Overloaded | Response::Leader(Err(Refusal::Overloaded)))
+}
+
 /// Returns the lane of `request` and of its response.
 fn select_lane(request: &Request) -> Lane {
     match request {
-        Request::Leader { action: LeaderAction::Propose(entry), .. }
-        | Request::Relay { action: LeaderAction::Propose(entry), .. }
-            if entry.len() > MAX_SMALL_PROPOSAL_BYTES =>
-        {
-            Lane::Bulk
-        }
+        _ if get_proposal(request).is_some_and(|entry| entry.len() > MAX_SMALL_PROPOSAL_BYTES) => Lane::Bulk,
         Request::Export(_)
         | Request::TextScan(_)
         | Request::Changes(_)
@@ -214,6 +223,7 @@ fn register_coordinator_service(member: &Arc<Member>) {
         }
         let is_search = matches!(request, Request::Search(_) | Request::ForwardAtVersion(..));
         let cancellation = OptionFuture::from(is_search.then(|| target.responder.watch_lease(service.runtime.now())));
+        let is_write = get_proposal(&request).is_some();
         member.clone().runtime.spawn(async move {
             let handle_request = async {
                 match request {
@@ -238,6 +248,11 @@ fn register_coordinator_service(member: &Arc<Member>) {
                 Some(()) = cancellation => return,
                 response = handle_request => response,
             };
+            // A caller still waits after `deadline` only if this node's clock has jumped, which is no overload. Dropping
+            // `target` fails the call as lost, so that the caller retries it.
+            if !is_write && is_overload(&response) && member.runtime.now() >= deadline {
+                return;
+            }
             target.answer_call(&member.service, response);
         });
     });

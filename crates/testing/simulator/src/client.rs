@@ -213,6 +213,13 @@ impl<'a> Client<'a> {
         self.send(member, timeout, request, |result| vec![Call::Get { key, result }]).await
     }
 
+    /// Reads from a collection that does not exist, which `member` must confirm with the metadata group.
+    pub async fn read_missing_collection(&self, member: &SimulatedNode, timeout: Duration) -> Option<Error> {
+        let request =
+            |node: Node| async move { node.get_document("missing", DocumentKey::new("", "0"), timeout).await };
+        self.send(member, timeout, request, |_| Vec::new()).await?.err()
+    }
+
     /// Reads many documents in one request, which is recorded as a read of each.
     pub(crate) async fn get_documents(
         &self,

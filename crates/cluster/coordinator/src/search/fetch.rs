@@ -372,7 +372,7 @@ impl Fetching<'_, '_> {
             Ok(Response::TooLarge) => return Err(create_response_size_error()),
             Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
             _ => {
-                self.contents.was_refused |= matches!(response, Ok(Response::Overloaded));
+                self.contents.was_refused |= matches!(response, Ok(Response::Overloaded)) && now < self.search.deadline;
                 coordinator.health.penalize(node, now);
                 return Ok(());
             }

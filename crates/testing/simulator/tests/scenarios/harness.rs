@@ -60,7 +60,9 @@ pub fn run_scenario_with(
     scenario: impl AsyncFn(&Harness),
 ) {
     initialize_logging();
-    for seed in seeds {
+    for seed in read_seed_override().unwrap_or(seeds) {
+        // The test runner shows this line only for a failed test.
+        println!("seed {seed}");
         let counters = Counters::default();
         let _recorder = metrics::set_default_local_recorder(&counters);
         let cluster = create_cluster(Simulation::new(seed));
@@ -74,6 +76,13 @@ pub fn run_scenario_with(
         });
         assert_eq!(cluster.list_violations(), []);
     }
+}
+
+/// Returns the range of `SCENARIO_SEEDS`, such as `1000..1500`, which replaces the seeds of every scenario.
+fn read_seed_override() -> Option<Range<u64>> {
+    let value = std::env::var("SCENARIO_SEEDS").ok()?;
+    let range = value.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    Some(range.unwrap_or_else(|| panic!("SCENARIO_SEEDS is {value:?}, expected a range such as 1000..1500")))
 }
 
 pub fn create_key(id: usize) -> DocumentKey {

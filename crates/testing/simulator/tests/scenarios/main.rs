@@ -11,6 +11,7 @@ mod congestion;
 mod damage;
 mod deletions;
 mod durability;
+mod error_causes;
 mod feed;
 mod forced_recovery;
 mod full_disks;

@@ -79,20 +79,29 @@ fn survivor_with_a_full_disk_stores_the_plan_and_is_not_preferred() {
 
 #[test]
 fn step_names_a_disk_that_is_too_full_for_its_checkpoint() {
-    run_scenario(0..1, (1, 3), async |harness| {
+    run_scenario(0..8, (1, 3), async |harness| {
         let (survivor, lost) = (harness.cluster.get_member(1), LOST_NODES.map(|id| harness.cluster.get_member(id)));
         create_load_collection(harness, 1).await;
         survivor.host.get_disk().set_capacity(32 << 20);
         harness.sleep_millis(500).await;
-        // A checkpoint that ends before the disk fills would leave the recovery nothing to write.
-        let set_disk_latency = |latency| survivor.host.set_pool_latency(Pool::Disk, latency..=latency);
-        set_disk_latency(Duration::from_secs(1));
-        for batch in 0..30 {
+        for batch in 0..29 {
             load_batch(harness, batch).await.unwrap();
         }
+        // The merges end first, because they would free space on the full disk.
+        harness.sleep_millis(5_000).await;
+        // A checkpoint or a build of the last batch that ends before the disk fills would leave the recovery no file to write.
+        let set_latency = |latency| {
+            [Pool::Disk, Pool::Background]
+                .into_iter()
+                .for_each(|it| survivor.host.set_pool_latency(it, latency..=latency));
+        };
+        set_latency(Duration::from_secs(1));
+        load_batch(harness, 29).await.unwrap();
+        // An append that met the full disk would release the reserve, which the plan needs, to the other program.
+        harness.sleep_millis(100).await;
         let recover = async {
             lost.iter().for_each(|member| member.host.get_disk().wipe());
-            set_disk_latency(Duration::ZERO);
+            set_latency(Duration::ZERO);
             // Another program also takes the space that the node frees.
             for _ in 0..5_000 {
                 survivor.host.get_disk().set_available_bytes(Some(0));
