@@ -56,5 +56,5 @@ Truncating before the election was rejected by reading: the WAL could then relea
 **Cost.** One election, after about 2 s. A deletion above half the refused size gets a 507 although it might fit.
 
 **Still open.** If the leader restarts or loses its majority within those 2 s, the entry belongs to an earlier term, and blocks the shard as before:
-`known_issue_a_restart_before_the_withdrawal_blocks_no_read`. Storing that the entries are uncommitted was rejected: a disk that is rolled back to that record
+`known_issue_a_restart_before_the_withdrawal_blocks_no_read`. So does a [transfer](resignation-defeats-withdrawal.md). Storing that the entries are uncommitted was rejected: a disk that is rolled back to that record
 would then remove entries that were committed later.

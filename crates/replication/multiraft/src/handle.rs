@@ -72,6 +72,8 @@ pub struct ReplicaHandle {
     pub(crate) reported_configuration_index: AtomicU64,
     /// [`NodeIdentity::count_other_disks`] when the replica was last known to have every committed entry.
     pub(crate) confirmed_other_disk_count: AtomicU64,
+    /// Whether a rollback of the disk before this process is ruled out for the log. See `Group::verify_log`.
+    pub(crate) is_log_verified: AtomicBool,
     pub(crate) has_quorum_contact: AtomicBool,
     pub(crate) is_commit_stalled: AtomicBool,
     pub(crate) lacks_storing_majority: AtomicBool,
@@ -120,6 +122,7 @@ impl ReplicaHandle {
             repair_configuration_index: AtomicU64::new(0),
             reported_configuration_index: AtomicU64::new(0),
             confirmed_other_disk_count: AtomicU64::new(ABSENT),
+            is_log_verified: AtomicBool::new(false),
             has_quorum_contact: AtomicBool::new(false),
             is_commit_stalled: AtomicBool::new(false),
             lacks_storing_majority: AtomicBool::new(false),
@@ -385,8 +388,11 @@ impl ReplicaHandle {
     /// the tail only once it is published.
     ///
     /// Returns `None` if the replica must abstain, because it is not a voter, or is not open, damaged, halted or closed.
-    /// It also abstains while such a command is only in the WAL.
+    /// It also abstains while such a command is only in the WAL, and while a rollback may have removed one from its log.
     pub fn inspect_tail(&self, position: LogIndex, mut visit: impl FnMut(LogIndex, &Bytes)) -> Option<TailSummary> {
+        if !self.is_log_verified.load(Acquire) {
+            return None;
+        }
         let tail = self.tail.lock();
         let configuration = self.configuration.load();
         let is_usable = self.reader.get().is_some() && !self.is_closed() && !self.is_damaged() && !self.is_halted();

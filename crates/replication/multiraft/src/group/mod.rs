@@ -378,6 +378,7 @@ impl Group {
 
     /// Copies the leader, the commit index and the quorum contact to the handle.
     fn publish_status(&mut self, context: &mut Context) {
+        self.verify_log();
         if self.is_leader() && self.handle.ready_index.load(Relaxed) == ABSENT && self.raft.commit_to_current_term() {
             self.set_ready_index(context, self.raft.raft_log.committed);
         }

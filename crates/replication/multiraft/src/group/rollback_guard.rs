@@ -8,9 +8,11 @@
 //!
 //! A voter counts as restarted unless its process already ran when this replica last had every committed entry. A closed
 //! connection is no restart: the process keeps its log and its watermarks.
+//!
+//! Votes on search hits form a majority too. A restarted replica abstains from those until its log is verified.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use raftsearch_model::{FormatVersion, LogIndex, NodeId};
@@ -84,6 +86,21 @@ impl Group {
     pub fn inherit_log_proof(&mut self, proof: LogProof) {
         self.rollback_guard.complete_log_tick = Some(proof.complete_log_tick);
         self.handle.confirmed_other_disk_count.store(proof.other_disk_count, Relaxed);
+        self.handle.is_log_verified.store(true, Release);
+    }
+
+    /// Lets this replica vote on hits once its log ends in the term of a leader that this process has heard from, or is.
+    ///
+    /// That log has every entry that an earlier term has committed. It also has every entry of this term that the replica
+    /// has acknowledged, because the leader's process has the watermarks of those acknowledgements, and has accepted the
+    /// handshake. The replica may still lag, so that one which cannot catch up counts toward a majority.
+    pub(super) fn verify_log(&self) {
+        if !self.handle.is_log_verified.load(Relaxed)
+            && self.raft.leader_id != raft::INVALID_ID
+            && self.handle.get_last_term_and_index().0 == self.raft.term
+        {
+            self.handle.is_log_verified.store(true, Release);
+        }
     }
 
     /// Returns whether the process of `voter` already ran at `tick`.

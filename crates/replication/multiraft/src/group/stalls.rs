@@ -142,12 +142,24 @@ impl Group {
         must_step_down
     }
 
+    /// Returns whether a follower that votes has acknowledged an entry which this leader has not committed.
+    fn has_follower_with_uncommitted_entries(&self) -> bool {
+        self.configuration.iter_voters().filter(|voter| voter.replica != self.raft.id).any(|voter| {
+            self.raft.prs().get(voter.replica).is_some_and(|progress| progress.matched > self.raft.raft_log.committed)
+        })
+    }
+
     /// Resigns if this leader commits nothing, no slow link explains that, and healthy followers are a quorum without it.
     /// Returns whether it did.
     pub(super) fn resign_if_commit_is_stalled(&mut self, context: &mut Context) -> bool {
+        // A follower without space for an entry reports throttling at once, but a full disk only after the commit timeout.
+        // A successor that has the entry could neither commit nor [withdraw](super::withdrawal) it.
         let is_healthy_follower = |voter: &GroupMember| {
             self.leadership.as_ref().is_some_and(|leadership| leadership.is_in_contact(context, voter.replica))
-                && context.peers.get_live_member(voter).is_some_and(|peer| !peer.health.declines_leadership)
+                && context.peers.get_live_member(voter).is_some_and(|peer| {
+                    !peer.health.declines_leadership
+                        && !(peer.health.delays_bulk_writes && self.has_follower_with_uncommitted_entries())
+                })
         };
         let must_resign = self.handle.is_commit_stalled()
             && self.may_abandon_entries(context)

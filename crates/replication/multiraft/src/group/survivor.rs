@@ -15,7 +15,7 @@
 //! The repair's first entry makes the new disk a member. That disk then holds the survivor's watermarks, as the lost one
 //! did, so the repair continues after a restart for as long as the node has that disk.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
@@ -65,6 +65,7 @@ impl Group {
     /// Takes over the confirmation of `previous`, whose log this replica continues in the same process.
     pub fn inherit_confirmation(&self, previous: &Self) {
         self.handle.confirmed_other_disk_count.store(previous.handle.confirmed_other_disk_count.load(Relaxed), Relaxed);
+        self.handle.is_log_verified.store(previous.handle.is_log_verified.load(Relaxed), Release);
     }
 
     /// Confirms the empty log of a new group if the disks of the other voters have checked this process.

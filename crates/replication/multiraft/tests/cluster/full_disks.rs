@@ -132,6 +132,29 @@ fn a_follower_without_space_for_its_next_entry_reports_a_full_disk() {
 }
 
 #[test]
+fn a_restarted_follower_votes_on_hits_once_it_hears_from_its_leader_although_it_cannot_catch_up() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(3).get_disk().set_capacity(4 << 20);
+        cluster.sleep(1000).await;
+        cluster.write_through(&[1], GROUP, 5 << 20).await;
+        let hosts = [1, 2, 3].map(|node| cluster.get_host(node).clone());
+        cluster.simulation.get_network().partition(&hosts[..1], &hosts[2..]);
+        cluster.get_host(3).kill();
+        cluster.start(3);
+        let is_open = || cluster.find_replica(3, GROUP).is_some_and(|replica| replica.get_reader().is_some());
+        cluster.wait_until("node 3 opens its replica", is_open).await;
+        let follower = cluster.get_replica(3, GROUP);
+        let can_vote = || follower.inspect_tail(0, |_, _| {}).is_some();
+        assert!(!can_vote());
+        cluster.heal();
+        cluster.wait_until("node 3 votes", can_vote).await;
+        assert!(!follower.is_ready());
+        cluster.get_host(3).get_disk().set_capacity(1 << 30);
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+    });
+}
+
+#[test]
 fn a_follower_becomes_ready_after_it_refuses_an_append_that_a_snapshot_has_overtaken() {
     let (max_reorder_delay, mut refusal_count) = (milliseconds(30_000), 0);
     // The delay of the append is random, and must outlast the snapshot.
@@ -212,6 +235,21 @@ fn known_issue_a_restart_before_the_withdrawal_blocks_no_read() {
         cluster.get_host(1).kill();
         cluster.start(1);
         cluster.sleep(10_000).await;
+        assert!(serves_reads(cluster).await, "the read is blocked");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the read is blocked")]
+fn known_issue_a_transfer_before_the_withdrawal_blocks_no_read() {
+    run_cluster(1, 4, Tuning::default(), async |cluster| {
+        cluster.create_group(GROUP, &[1, 2, 3, 4], 1);
+        cluster.wait_until_converged(GROUP, &[1, 2, 3, 4]).await;
+        fill_disks(cluster, &[3, 4], 10).await;
+        try_commit(cluster, 1, &vec![0; 4 << 20]).await;
+        // A full leader transfers the leadership to node 2, which has the entry.
+        fill_disks(cluster, &[1, 3, 4], 10_000).await;
+        assert_eq!(cluster.list_leaders(GROUP), [2]);
         assert!(serves_reads(cluster).await, "the read is blocked");
     });
 }

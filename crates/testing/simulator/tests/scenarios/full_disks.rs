@@ -9,7 +9,7 @@ use raftsearch_model::{
     SettingsUpdate, Text, WriteOptions,
 };
 use raftsearch_multiraft::GroupId;
-use raftsearch_node::Tuning;
+use raftsearch_node::{Node, Tuning};
 use raftsearch_runtime::{Pool, SpaceUsage};
 use raftsearch_shard::ShardReader;
 use raftsearch_simulation::LinkConditions;
@@ -82,7 +82,7 @@ fn assert_fast_overwrites_fill_no_disk(seeds: Range<u64>, document_count: usize)
         harness.cluster.list_hosts().iter().for_each(|host| host.set_pool_latency(Pool::Background, latency..=latency));
         let overwrite_documents = async |first_index: usize| {
             for index in (first_index..400).step_by(8) {
-                let put_text = move |node: raftsearch_node::Node| async move {
+                let put_text = move |node: Node| async move {
                     let text = Some(Text::Plain("!".repeat(32 << 10)));
                     let change = Change::Put(Content { text, ..Content::default() });
                     let operation = Operation { change, ..create_large_put(index % document_count) };
@@ -317,6 +317,56 @@ fn concurrent_discards_leave_the_files_of_three_of_five_replicas() {
         network.set_conditions(LinkConditions::default());
         hosts[2..4].iter().for_each(|host| host.get_disk().set_capacity(CAPACITY_BYTES));
     });
+}
+
+#[test]
+fn write_that_only_a_minority_can_store_is_withdrawn_although_a_follower_has_it() {
+    for node_count in [4, 5] {
+        // A follower whose reserve file covers its margin reports a full disk only after the commit timeout.
+        let create_tuning = || Tuning { raft: Default::default(), ..Tuning::create_for_simulation() };
+        run_scenario_on(
+            0..3,
+            |simulation| Cluster::new(simulation, node_count, 0, create_tuning()),
+            (1, 3),
+            async |harness| {
+                harness.cluster.list_hosts().iter().for_each(|host| host.get_disk().set_capacity(64 << 20));
+                let replicas = Some(node_count as u32);
+                let request = CollectionRequest { shards: Some(1), replicas, ..CollectionRequest::new(2) };
+                call_node(harness, async |node| node.create_collection(COLLECTION, request).await).await.unwrap();
+                harness.sleep_millis(5000).await;
+                let shards = call_node(harness, async |node| node.get_shards(COLLECTION, false).await).await.unwrap();
+                let leader = harness.cluster.get_member(shards[0].leader.unwrap());
+                let write = async |operation| {
+                    let options = WriteOptions { timeout: Duration::from_secs(5), ..WriteOptions::default() };
+                    let request = async |node: Node| node.write(COLLECTION, operation, options).await;
+                    leader.call(TIMEOUT, request).await.unwrap().map(drop).map_err(|error| error.code)
+                };
+                write(create_put(0, "open")).await.unwrap();
+                let mut followers = harness.cluster.list_members();
+                followers.retain(|member| member.id != leader.id);
+                let disks = [0, 1].map(|index| followers[index].host.get_disk());
+                let write_to_full_disks = async {
+                    harness.sleep_millis(2000).await;
+                    disks.iter().for_each(|disk| disk.set_available_bytes(Some(0)));
+                    let text = Some(Text::Plain("!".repeat(3 << 20)));
+                    let change = Change::Put(Content { text, ..Content::default() });
+                    write(Operation { change, ..create_put(1, "open") }).await.unwrap_err();
+                    let read = async |node: Node| node.get_document(COLLECTION, create_key(0), TIMEOUT).await;
+                    leader.call(2 * TIMEOUT, read).await.unwrap().expect("the read is blocked");
+                    // The leader counts as stalled until its next tick.
+                    harness.sleep_millis(100).await;
+                    assert_eq!(write(create_delete(0)).await, Ok(()));
+                };
+                if let Some(stopped) = followers.get(3) {
+                    stopped.host.kill();
+                    harness.cluster.keep_stopped(stopped, write_to_full_disks).await;
+                } else {
+                    write_to_full_disks.await;
+                }
+                disks.iter().for_each(|disk| disk.set_capacity(64 << 20));
+            },
+        );
+    }
 }
 
 #[test]

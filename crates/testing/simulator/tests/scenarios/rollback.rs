@@ -1,8 +1,8 @@
-//! A disk that returns in place to a state from before a collection was created.
+//! A disk that returns in place to an old state, while a crash makes its peer forget the later one.
 
 use std::time::Duration;
 
-use raftsearch_model::{CollectionRequest, ErrorCode};
+use raftsearch_model::{CollectionRequest, Consistency, ErrorCode, SearchRequest};
 use raftsearch_node::Node;
 use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::SimulatedNode;
@@ -54,5 +54,33 @@ fn replicas_that_are_created_again_do_not_outvote_a_running_voter() {
         network.heal();
         harness.converge().await;
         absent.call(TIMEOUT, read).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn rolled_back_voter_does_not_validate_a_deleted_hit() {
+    run_scenario(0..8, (1, 3), async |harness| {
+        let (cluster, network) = (harness.cluster, harness.cluster.simulation.get_network());
+        let [leader, rolled_back, lagging] = harness.list_roles().await;
+        harness.commit(&leader, [create_put(0, "open"), create_put(1, "open")]).await;
+        harness.sleep_millis(2000).await;
+        let image = rolled_back.host.get_disk().create_image();
+        network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&lagging.host));
+        harness.commit(&leader, [create_delete(0)]).await;
+        // The crash loses the watermark of the acknowledgement.
+        leader.host.kill();
+        rolled_back.restore_disk(&image, true);
+        leader.start();
+        rolled_back.start();
+        let request = SearchRequest { timeout: Duration::from_millis(200), ..create_search(Consistency::Validated) };
+        let end = cluster.simulation.get_elapsed() + Duration::from_secs(5);
+        while cluster.simulation.get_elapsed() < end {
+            if let Some(Ok(response)) = harness.search(&lagging, request.clone()).await {
+                assert_eq!(list_ids(&response.hits), [1]);
+            }
+            harness.sleep_millis(10).await;
+        }
+        network.heal();
+        harness.assert_tickets(1..2).await;
     });
 }
