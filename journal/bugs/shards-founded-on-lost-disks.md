@@ -7,10 +7,13 @@ and drains never ended, until a second forced recovery.
 
 **Cause.** The placement ignored that the recovery had named the nodes as lost. The new shards' founders were their lost disks, so no majority could ever exist.
 
-**Fix.** From version 5, the placement refuses with a 503 that names the nodes if a shard would lack a majority without them. It already preferred running nodes, so this happens only if too few remain. The recovery names them before it allows creations again.
+**Fix.** From version 5, the placement refuses with a 503 that names the nodes if a shard would lack a majority without them. It already preferred running nodes, so this happens only if too few remain.
 
 **Rejected.** Founding such a shard on the survivors alone would acknowledge writes with fewer copies than were asked for.
 
 **Test.** `test_no_shard_is_founded_on_the_disks_that_a_recovery_has_named_as_lost` failed before.
 
-**Cost.** None: those requests ended with 504 before. Below version 5, the bug remains.
+**Cost.** None: those requests ended with 504 before.
+
+**Still open.** Below version 5, the bug remains. And the recovery names the lost nodes one commit after it allows creations again, so a creation that is planned between the two still hits it.
+Swapping the two commands should end that. It changes the recovery's protocol, and was left out because too little time remained to test such a change.

@@ -71,8 +71,7 @@ async fn execute_plan(
     }
     let unstored_groups = Vec::from_iter(own_groups.iter().filter(|it| !plan.report.groups.contains(it)).cloned());
     plan.report.groups.extend(unstored_groups);
-    let needs_finish = !plan.report.groups.is_empty() || plan.is_unfinished;
-    if needs_finish {
+    if !plan.report.groups.is_empty() || plan.is_unfinished {
         if !plan.report.deleted_collections.is_empty() {
             store_plan(service, &plan, deadline).await?;
         }
@@ -81,15 +80,12 @@ async fn execute_plan(
                 propose_with_retries(service, command, deadline).await?;
             }
         }
+        propose_with_retries(service, Command::FinishRecovery, deadline).await?;
     }
-    // Revocations of API keys stop waiting for these nodes, even if no group has needed a recovery. No new shard relies on
-    // them, so this precedes the command that allows creations again.
+    // Revocations of API keys stop waiting for these nodes, even if no group has needed a recovery.
     let (state, lost_nodes) = (service.member.catalog.get_state(), survey.list_silent_lost_nodes());
     if state.version >= FormatVersion::V5 && !lost_nodes.is_empty() {
         propose_with_retries(service, Command::MarkLostNodes(lost_nodes), deadline).await?;
-    }
-    if needs_finish {
-        propose_with_retries(service, Command::FinishRecovery, deadline).await?;
     }
     if let Some(stored_plan) = &mut plan.stored_plan {
         stored_plan.is_finished = true;
