@@ -123,6 +123,7 @@ Runs of the whole system. The current figures are in the manual.
 - [Comparing with other systems](measurements/peer-comparison.md)
 - [Measurements of release 0.1.0](measurements/release-0.1.0-measurements.md)
 - [The finders' reproductions against version 4](measurements/reproductions-of-version-4.md)
+- [Review of changed tests and checks](measurements/review-of-changed-tests.md)
 - [Faults on separate machines](measurements/separate-machine-faults.md)
 - [A tenth of the cluster on separate machines](measurements/separate-machine-scale.md)
 - [Where the time of the main job goes](measurements/where-the-time-goes.md)
@@ -193,6 +194,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A shared session and the LangChain store failed with aliases](bugs/client-fails-with-aliases.md)
 - [Client calls returned wrong or partial results without a sign](bugs/client-results-wrong-without-a-sign.md)
 - [A session, a re-embedding and an import overlooked writes that a forced recovery lost](bugs/clients-miss-forced-recovery.md)
+- [A clock jump of one node failed reads through others as `overloaded`](bugs/clock-jump-is-reported-as-overload.md)
 - [A node that joined a clone wrote into the original](bugs/clone-dials-checkpointed-address.md)
 - [A clone destroyed its original](bugs/clone-dials-original-founders.md)
 - [Starting a copy made the original quarantine its data](bugs/clone-quarantines-original.md)
@@ -368,6 +370,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [SIGHUP ended a node, and a pod budgeted its host's memory](bugs/host-settings-end-node.md)
 - [An hour's bucket started inside the previous one](bugs/hour-bucket-starts-before-transition.md)
 - [The markup of ordinary mail was indexed as text](bugs/html-markup-indexed-as-text.md)
+- [A follower whose disk hangs prevents the withdrawal of an entry (open)](bugs/hung-disk-prevents-withdrawal.md)
 - [A shard whose majority's logs hung held writes, or called them an overload](bugs/hung-majority-holds-writes.md)
 - [A failover lost the lookup of an identifier](bugs/identifier-lookup-lost-on-failover.md)
 - [A leader whose reads hung kept a shard without writes](bugs/idle-leader-with-hanging-reads.md)
@@ -577,6 +580,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Health was red in a reindex without a fault](bugs/red-health-without-a-fault.md)
 - [`reembed_documents` accepted a cursor after its target was created again](bugs/reembedding-accepts-cursor-of-dropped-target.md)
 - [A repeated `reembed_documents` failed on documents with many chunk vectors](bugs/reembedding-exceeds-response-limit.md)
+- [Re-embedding skips a document that a rollback of its source has brought back (open)](bugs/reembedding-forgets-empty-target.md)
 - [`reembed_documents` reverted edits if its source was its target](bugs/reembedding-into-source-reverts-edits.md)
 - [A re-embedding did not notice that its target had lost external versions](bugs/reembedding-misses-lost-external-versions.md)
 - [A re-embedding got `invalid_token` instead of `CursorExpiredError`](bugs/reembedding-misses-lost-split.md)
@@ -610,6 +614,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A change to one replica removed the others before the remaining one had parity](bugs/replicas-removed-before-parity.md)
 - [Writes and document reads failed 0.4 s into a node's pause](bugs/requests-fail-in-short-pause.md)
 - [`operator: and` hid the document with the identifier](bugs/required-words-hide-identifier.md)
+- [A leader resigned before it could withdraw a write that full followers refused](bugs/resignation-defeats-withdrawal.md)
 - [Without credentials, deleting a document could drop a collection](bugs/resolved-path-drops-collection.md)
 - [Responses were outside the memory budget and the deadline (partly open)](bugs/responses-outside-budget-and-deadline.md)
 - [Large responses waited for each other's memory](bugs/responses-wait-for-each-other.md)
@@ -658,6 +663,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A majority that did not know a revocation renewed a node's key lease](bugs/revoked-key-accepted-by-false-majority.md)
 - [The rewrite of one large segment aborts the node at every start](bugs/rewrite-exceeds-memory-limit.md)
 - [An RFC 2822 offset of `-0030` was read as `+0030`](bugs/rfc-2822-offset-sign.md)
+- [A rolled-back voter validated a deleted hit](bugs/rolled-back-voter-validates-deleted-hit.md)
 - [The importer stores every cell, or stops and names it](bugs/rule-cells.md)
 - [A key whose grant the cluster cannot prove is refused](bugs/rule-grant.md)
 - [HISTORY: every position names the leadership that wrote it](bugs/rule-history.md)

@@ -7,14 +7,13 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | Bug | Expected failure |
 |---|---|
 | The last 64 KiB of full disks | `known_issue_elections_continue_on_disks_that_stay_full` |
-| An entry that a full follower cannot store | `known_issue_a_restart_before_the_withdrawal_blocks_no_read` |
-| A short name in Base64 | `a_base64_body_that_is_only_a_short_name_makes_a_document_undecided` |
+| An entry that a full follower cannot store | `known_issue_a_restart_before_the_withdrawal_blocks_no_read`, `known_issue_a_transfer_before_the_withdrawal_blocks_no_read` and `known_issue_a_hung_follower_does_not_prevent_a_withdrawal` |
 | An election beside a newer, uncommitted log | `known_issue_a_restarted_majority_does_not_wait_for_an_uncommitted_write` |
 | The move of an only replica | `known_issue_default_timeout_suffices_while_the_only_replica_moves_behind_a_slow_link` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
 | A proxy's URL limit below version 5 | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
-| A retry after a forced recovery has emptied a replaced shard; a purge in the child of a split of version 4 | The `should_panic` scenarios of `reindex_faults.rs` and `split_feed.rs` |
+| A purge in the child of a split of version 4 | The `should_panic` scenario of `split_feed.rs` |
 | Searches after a split at 70% load | `child_begins_without_the_rows_of_its_sibling`, for one of its causes |
 
 A bug with several triggers or symptoms has a test for at least one: a reindex on slow disks only for 500 ms.
@@ -31,7 +30,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | 311 MiB at a limit of 256 MiB | Wrote the fixes of the memory limit | It takes a load of four minutes |
 | A slow reindex of large documents | Tested the pacing of reindexes | It takes a saturated machine |
 | A slow search in one field | Tested daily use | It takes about a million documents |
-| The original of an adopted directory beside nodes that missed the adoption; a clone whose nodes were replaced under 0.4.0 | Wrote the fixes around them | They were found by reading, and none was written |
+| A retry after a recovery whose metadata missed a switch; a creation in the last instant of a recovery; a clone whose nodes were replaced under 0.4.0 | Wrote or tested the fixes around them | They were found by reading, and none was written |
 | Failed requests while a zone is lost and returns | Ran the benchmarks | On one machine they showed only near saturation, and a kill frees shared cores |
 | Chunks that the Python client of 0.3.0 omits | Wrote the refusal of old clients | The server cannot tell that client from any other user of `httpx`, and the released code cannot change |
 
@@ -43,7 +42,4 @@ The [keyword score just after the version rise](late-finds-in-deletions-and-upgr
 |---|---|---|
 | 97100088 of `--split --upgrade`, at `688f87be` | The checker lacked a split that was pending when the cluster stopped | A gap of the checker, by reading |
 | 97100135 of `--split --upgrade`, at `688f87be` | A revocation waited for lost nodes | Fixed from version 5 on, by reading |
-| 6001522, 6003482 and 6004545 of `--combine`, at `30a38f2a`; 71100021 | The check `cause` | [Not confirmed](../measurements/combined-checks.md) |
-| 7100093, at `c7f00090` | A search was `overloaded` just after a clock jump | Not traced. Its options were not recorded |
-
-The scenario `step_names_a_disk_that_is_too_full_for_its_checkpoint` runs only seed 0. Seed 2 failed when a model tried it, by its reading because the set-up left the recovery nothing to write.
+| 71100021 of `--split --reindex --chunks --upgrade --routing tenant`, on another branch | A node that had just reconnected blamed the metadata group | [Not reproduced](../measurements/combined-checks.md) |

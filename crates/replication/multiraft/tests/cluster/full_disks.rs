@@ -255,6 +255,20 @@ fn known_issue_a_transfer_before_the_withdrawal_blocks_no_read() {
 }
 
 #[test]
+#[should_panic(expected = "the deletion is blocked")]
+fn known_issue_a_hung_follower_does_not_prevent_a_withdrawal() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.get_host(3).set_pool_latency(Pool::Log, milliseconds(600_000)..=milliseconds(600_000));
+        assert!(try_commit(cluster, 1, b"small").await);
+        cluster.sleep(5000).await;
+        fill_disks(cluster, &[2], 10).await;
+        try_commit(cluster, 1, &vec![0; 4 << 20]).await;
+        cluster.sleep(10_000).await;
+        assert!(commit_with_retries(cluster, DELETION_PREFIX).await, "the deletion is blocked");
+    });
+}
+
+#[test]
 fn a_leader_keeps_its_term_and_its_reads_if_its_full_follower_lacks_committed_entries() {
     run_group(Tuning::default(), async |cluster| {
         fill_disks(cluster, &[2], 1000).await;
