@@ -157,8 +157,8 @@ impl Group {
         let is_healthy_follower = |voter: &GroupMember| {
             self.leadership.as_ref().is_some_and(|leadership| leadership.is_in_contact(context, voter.replica))
                 && context.peers.get_live_member(voter).is_some_and(|peer| {
-                    !peer.health.declines_leadership
-                        && !(peer.health.delays_bulk_writes && self.has_follower_with_uncommitted_entries())
+                    let may_refuse = peer.health.delays_bulk_writes && self.has_follower_with_uncommitted_entries();
+                    !peer.health.declines_leadership && !may_refuse
                 })
         };
         let must_resign = self.handle.is_commit_stalled()
