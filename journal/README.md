@@ -312,6 +312,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An excluded identifier waived required words](bugs/excluded-identifier-waives-required-word.md)
 - [`--exclude-tenant` finished a wider restore, and `--keep` deleted the tenant's only backup](bugs/exclusion-finishes-wider-restore.md)
 - [An exclusion was inverted or ignored](bugs/exclusion-inverted-or-ignored.md)
+- [Revocations wait for drained nodes that have already exited (open)](bugs/exited-nodes-stay-unconfirmed.md)
 - [An expired key's deletion continued](bugs/expired-key-continues-deletion.md)
 - [`export` wrote an empty file when its alias moved](bugs/export-empty-after-alias-moves.md)
 - [`export` did not retry if the last node that it tried was down](bugs/export-gives-up-after-last-url.md)

@@ -244,6 +244,31 @@ fn revocation_waits_until_a_drained_majority_is_heard_or_named_as_lost() {
 }
 
 #[test]
+#[should_panic(expected = "the nodes [4, 5, 6, 7, 8] have not confirmed it")]
+fn known_issue_revocation_needs_no_drained_node_that_has_exited_while_a_member_was_down() {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let joined_nodes = [(); 6].map(|()| harness.cluster.join_node());
+        harness.converge().await;
+        let (member, network) = (harness.cluster.get_member(1), harness.cluster.simulation.get_network());
+        create_api_key(&member, "a").await;
+        harness.sleep_millis(7000).await;
+        let hosts = harness.cluster.list_hosts();
+        network.partition(&hosts[..3], &hosts[3..]);
+        for removed in &joined_nodes[..5] {
+            remove_node(harness, &member, removed).await;
+            harness.cluster.drain_member(removed).await.ok();
+        }
+        network.heal();
+        harness.cluster.isolate_member(&joined_nodes[5]);
+        harness.sleep_millis(10_000).await;
+        assert!(joined_nodes[..5].iter().all(|removed| !removed.host.is_running()), "a removed node still runs");
+        network.heal();
+        harness.sleep_millis(7000).await;
+        revoke_api_key(&member, "a").await;
+    });
+}
+
+#[test]
 fn removed_node_that_keeps_running_renews_no_lease() {
     run_scenario(0..2, (1, 3), async |harness| {
         let (initial_member, removed) = (harness.cluster.get_member(1), harness.cluster.join_node());
