@@ -1,4 +1,4 @@
-# Failed requests in a drain, and others without a known cause (partly open)
+# Failed requests in a drain, after the loss of a zone, and without a known cause (partly open)
 
 **Found by** the model that ran the [scenarios](../../docs/performance-failures.md).
 
@@ -26,6 +26,56 @@ p99 was 170 to 252 ms instead of 16 to 90. **So the gain is modest, and the orig
 
 **Cost.** The groups probably share the lone node's searches unevenly, which would explain the row of 90%. On five nodes, replica counts can differ by two instead of one:
 the planner makes only single moves that improve the balance, and a direct move between the groups may now be forbidden. A collection that is created on five nodes has no such copies.
+
+## The loss and the return of a zone (open)
+
+**Found by** the model that ran [90 machines](../measurements/both-routings-at-full-scale.md), where one slow node made 38% of the refusals. Another model reproduced that pattern with `b514f24d`.
+
+**Set-up.** Six nodes in three zones had one core each, so that a kill removes capacity, and the driver had four more. They held 2M `helpdesk` documents in 36 shards on a disk, and got 6 writes per 25 searches.
+In each cycle, one zone was killed and started again 20 s later. The four survivors' *capacity* is what they served under overload. Other work kept the rest of the machine busy and changed the cores' speed,
+so it was measured again in most runs. No run had a wrong answer.
+
+### Equal nodes fail requests only near saturation
+
+| Searches/s | Capacity | Survivors busy | Failed requests while the zone is lost | In its return | Worst one-second p99, ms |
+|---:|---:|---|---|---|---:|
+| 1,600 | 2,940 | About 70% | 0, 0, 0, 0 | 0, 0, 0, and 0 with empty disks | 90 |
+| 2,300 | 2,680 | About 85% | 0, 0, 0 | 0, 0, 0 | 137 |
+| 2,000, on slower cores | 2,140 to 2,430, in the first of three runs | 89 to 94% | 0, 0, 0, 2, 95 | 0, 331, 1,063, 0, 0 | 676 |
+
+In the last row, the zone's nodes started one after the other, and the first outage lasted 57 s and included the overload, whose refusals are left out.
+
+**Wrong guess: that a restarted node is ready before it can carry its share.** In both returns with failures, a survivor began to refuse before the first restarted node was ready. Survivors counted 1,621 of the 1,895 refusals.
+A profile of one of them showed a merge, and no visible cost of the catch-up. A ready node stayed cold for up to about 9 s, and left the searches to the others, as designed.
+
+**A sudden start did not fail requests.** Three times, 20 s or more of idleness were followed by 12 s at 3,500 searches/s, or 84% of the six nodes' capacity. Nothing failed in the first 10 s. In one start, 404 requests failed in the last 2 s, at two nodes without idle time.
+
+### One slow survivor fails requests while the others have room
+
+A real-time process took 2 ms of every 4 on one node's core, as steal time does. The rate was 1,700 searches/s, which is 64% of 3.5 cores' share of the measured 3,040.
+
+| State | Seconds | Failed requests | CPU % of the slow node; of the others |
+|---|---:|---:|---|
+| Node 2 is slow, all zones run | 20 | 0 | 44; 53 to 57 |
+| A zone is lost, no node is slow | 14 | 0 | 69 to 70 on all |
+| Both | 20 | **2,157** | 49; 69 to 81 |
+| Both, again | 20 | **830** | 49; 60 to 72 |
+| The zone returns | 25 | **965** | 48; 69 to 71 on the other survivors |
+| Both, with node 6 as the slow one | 20 | **1,382** | 49; 67 to 83 |
+
+In that run, 13 failures were `shards_unreachable` and the others 429. In the rows above, the slow node counted all but 3 of the refusals.
+
+**Cause.** The slow node keeps most of its work. It got a quarter of the clients' requests, no request was diverted from it, and it led 13 of the 37 groups, or 8 in the last row. The code explains that:
+
+- A coordinator searches its own replicas first, never hedges that call, and leaves itself out of the latencies that it compares (`record_latencies`). So it never learns that it is the slow one.
+- [Sharing by speed](../design/load-balancing.md) compares at least 6 calls of one step, so it is off in small zones. On 90 machines it was on, and did not suffice.
+- A refused call goes to another replica only within a budget of one in eight searches. Beyond it, the search fails, and the coordinator lowers its limit of admission.
+
+**No fix was tried.** A node would have to pass whole searches on to zones with room, and must not when all are busy. Two earlier designs that divert more [gained nothing or fed themselves](../design/load-balancing.md), so this is no small change.
+It was not shown that a perfect balance would have served these runs, since the slow node must still answer its clients and apply its writes.
+
+**Test.** `known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone` is an expected failure in the simulator. It delays one survivor's tasks, which limits the searches that its slots complete.
+The same load fails through that node, and is not refused through the other survivor. It covers the first cause only.
 
 ## The other failures
 

@@ -201,3 +201,30 @@ fn reads_of_a_lost_shard_get_no_request_of_another_shard_refused() {
         harness.cluster.simulation.get_network().heal();
     });
 }
+
+/// One of three zones is lost, and node 2 has too little CPU time to search for all of its clients. Node 3 has enough.
+#[test]
+#[should_panic(expected = "searches through node 2 are overloaded")]
+fn known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone() {
+    let create_cluster = |simulation| Cluster::new(simulation, 3, 3, Tuning::default());
+    run_scenario_on(0..1, create_cluster, (3, 3), async |harness| {
+        let [lost, slow, healthy] = [1, 2, 3].map(|node| harness.cluster.get_member(node));
+        harness.commit(&healthy, [create_put(0, "open")]).await;
+        lost.host.kill();
+        let offer_searches = async {
+            harness.sleep_millis(2000).await;
+            slow.host.set_task_delay(0.5, Duration::from_millis(40));
+            for member in [&healthy, &slow] {
+                let send_search = async |index: u64| {
+                    harness.sleep_millis(index * 2 / 3).await;
+                    harness.search(member, create_search(Consistency::Validated)).await.unwrap().err()
+                };
+                let errors = join_all((0..6000).map(send_search)).await.into_iter().flatten();
+                let refusal_count = errors.filter(|error| error.code == ErrorCode::Overloaded).count();
+                assert_eq!(refusal_count, 0, "{refusal_count} searches through node {} are overloaded", member.id);
+            }
+            slow.host.set_task_delay(0.0, Duration::ZERO);
+        };
+        harness.cluster.keep_stopped(&lost, offer_searches).await;
+    });
+}
