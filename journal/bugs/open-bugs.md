@@ -11,6 +11,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | An election beside a newer, uncommitted log | `known_issue_a_restarted_majority_does_not_wait_for_an_uncommitted_write` |
 | Revocations after drained nodes have exited | `known_issue_revocation_needs_no_drained_node_that_has_exited_while_a_member_was_down` |
 | The move of an only replica | `known_issue_default_timeout_suffices_while_the_only_replica_moves_behind_a_slow_link` |
+| A slow survivor of the loss of a zone | `known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
 | A proxy's URL limit below version 5 | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
@@ -32,7 +33,6 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | A slow reindex of large documents | Tested the pacing of reindexes | It takes a saturated machine |
 | A slow search in one field | Tested daily use | It takes about a million documents |
 | A retry after a recovery whose metadata missed a switch; a creation in the last instant of a recovery; a clone whose nodes were replaced under 0.4.0 | Wrote or tested the fixes around them | They were found by reading, and none was written |
-| Failed requests while a zone is lost and returns | Ran the benchmarks | On one machine they showed only near saturation, and a kill frees shared cores |
 | Chunks that the Python client of 0.3.0 omits | Wrote the refusal of old clients | The server cannot tell that client from any other user of `httpx`, and the released code cannot change |
 
 The [keyword score just after the version rise](late-finds-in-deletions-and-upgrades.md) has no test yet.

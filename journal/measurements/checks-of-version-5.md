@@ -25,12 +25,7 @@ Four models that wrote none of these fixes tried them on real processes. None fo
 | Withdrawals, elections, state files | 111 rounds, of which 38 reached a withdrawal; two histories of 28,500 requests | Backups on tight disks, and a longer limit for hung logs. Both fixes were undone |
 | Reindexes, purges, list edits, paced splits | Five histories of 103,000 requests; 14,000 list edits and 2,850 searches equal to those of 0.4.0; 172 merges | Refused `add` lines that stalled a shard, since fixed |
 
-No further tester has tried the fixes of their finds. By their reading, these tests are weaker than before:
-
-- Those of `ulimit -v`, `ulimit -d` and a start without a majority, which now accept a refused start.
-- The simulator excuses a refused bulk request by its whole size, and its check of parents skips replaced generations.
-
-Only their authors checked the last changes of `test_reindex_does_not_switch_to_a_damaged_shard`, which now truncates a file because its last block is repaired, and of the two checks of the simulator above.
+[Later testers](final-checks-of-version-5.md) tried the fixes of their finds, and [another model](review-of-changed-tests.md) checked the changed tests.
 
 | Check after these fixes | Commit | Result |
 |---|---|---|
