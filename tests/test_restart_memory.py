@@ -9,7 +9,9 @@ import string
 
 from support.cluster import Cluster
 from support.disks import MemoryVolume, attach_strace
+from support.patches import LARGE_NOTE, PATCH_COUNT, stop_with_large_state_file
 from support.requests import encode_lines
+from support.shard_operations import purge_collection
 from support.system import poll_until, wait_until
 
 
@@ -109,7 +111,7 @@ def test_replicas_from_snapshots_open_within_the_memory_limit():
 
 def read_required_limit_mib(cluster):
     """Start node 1 alone with 256 MiB, check that it exits within them, and return the limit that it names."""
-    for node in cluster.nodes:
+    for node in list(cluster.processes):
         cluster.stop_node(node, signal.SIGTERM)
     cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
     cluster.start_node(1)
@@ -155,3 +157,18 @@ def test_start_without_a_majority_stays_within_a_lowered_memory_limit():
         cluster.start_node(2)
         cluster.wait_until_ready(timeout=120)
         assert wait_until(lambda: cluster.read_json(f"{collection}/documents/299"))["id"] == "299"
+
+
+def test_start_names_the_memory_limit_that_the_patches_of_one_shard_need():
+    with Cluster(1, environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
+        collection = cluster.create_collection()
+        stop_with_large_state_file(cluster, collection)
+        for limit_mib in (read_required_limit_mib(cluster), 256):
+            cluster.environments[1] = {"RAFTSEARCH_MEMORY_LIMIT": f"{limit_mib}MiB"}
+            cluster.start_node(1)
+            document = wait_until(lambda: cluster.read_json(f"{collection}/documents/{PATCH_COUNT - 1}"), 180)
+            assert document["metadata"] == {"note": LARGE_NOTE}
+            assert cluster.read_memory_mib(1, "VmHWM") < limit_mib
+            if limit_mib > 256:
+                purge_collection(cluster, collection)
+            cluster.stop_node(1, signal.SIGTERM)

@@ -16,3 +16,4 @@ and so was being retried. In 4 of the 6 traced failures, that checkpoint had end
 
 **Still open.** In the other 2 failures, a checkpoint of 15 MB began while the disk was filling. It released most of the reserve file, the other program took that space, and the checkpoint failed.
 Under 1 MiB remained, so [no later checkpoint fitted](../../docs/data-directory.md#a-full-disk). The test no longer reaches that race.
+The expected failure `test_deletions_free_a_disk_that_was_filled_during_a_checkpoint` stops the node at that release, and fills the disk meanwhile. Its deletions freed nothing in 15 of 15 runs. No fix was tried.

@@ -3,14 +3,15 @@
 import contextlib
 import random
 import shutil
+import signal
 
 import pytest
 
 from support.attachments import load_attachments, put_attachment
 from support.cluster import Cluster
-from support.disks import MemoryVolume, write_large_documents
+from support.disks import MemoryVolume, attach_strace, fill_volume, write_large_documents
 from support.shard_operations import purge_collection
-from support.system import BINARY, get_release_binary, poll_until
+from support.system import BINARY, get_release_binary, poll_until, wait_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="0.1.0 keeps no space for the checkpoint that would shorten its log")
@@ -60,3 +61,25 @@ def test_overwrites_that_fit_succeed_beside_an_unfinished_export():
         cluster.send_checked(1, "GET", f"{collection}/shards/0/export")
         for id in range(1800):
             assert poll_until(lambda id=id: put_attachment(cluster, collection, id), 10), cluster.get_health()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="another program can take the reserve that a checkpoint has released")
+def test_deletions_free_a_disk_that_was_filled_during_a_checkpoint():
+    volume = MemoryVolume(128)
+    with Cluster(1, volumes={1: volume}) as cluster:
+        collection = cluster.create_collection()
+        write_large_documents(cluster, collection, range(60))
+        purge_collection(cluster, collection)
+        reserve = cluster.get_data_directory(1) / "data/reserve"
+        wait_until(lambda: reserve.stat().st_size >= 4 << 20)
+        cluster.send_checked(1, "PUT", f"{collection}/documents/60", {})
+        # The node stops at its first release of the reserve.
+        with attach_strace(cluster, 1, "-e", "trace=ftruncate", "-e", "inject=ftruncate:signal=STOP", f"-P{reserve}"):
+            # The next state file of 15 MB fits only with most of the reserve.
+            volume.resize(shutil.disk_usage(volume.path).used + (12 << 20))
+            cluster.send(1, "POST", f"{collection}/purge?timeout_ms=1000", timeout=2)
+            assert poll_until(lambda: reserve.stat().st_size < 2 << 20, 60)
+            fill_volume(volume)
+        cluster.signal_node(1, signal.SIGCONT)
+        cluster.write_bulk(collection, [{"op": "delete", "id": str(id)} for id in range(50)])
+        assert poll_until(lambda: shutil.disk_usage(volume.path).free > 10 << 20, 10), cluster.get_health()

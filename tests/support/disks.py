@@ -142,12 +142,13 @@ def find_files_containing(directory, marker):
 
 
 @contextlib.contextmanager
-def attach_strace(cluster, node, *options):
-    """Trace all threads of `node` with the strace `options`, and yield the path of the trace."""
+def attach_strace(cluster, node, *options, thread_id=None):
+    """Trace all threads of `node`, or only `thread_id`, with the strace `options`, and yield the path of the trace."""
     require_root()
     require_programs("strace")
     trace = cluster.directory / f"node{node}.trace"
-    command = ["strace", "-f", "-y", "-o", trace, "-p", str(cluster.processes[node].pid), *options]
+    target = ["-p", str(thread_id)] if thread_id else ["-f", "-p", str(cluster.processes[node].pid)]
+    command = ["strace", "-y", "-o", trace, *target, *options]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
             if "attached" not in (line := process.stderr.readline()):
@@ -168,6 +169,18 @@ def inject_fault(cluster, nodes, system_call, fault="error=EIO"):
     with contextlib.ExitStack() as stack:
         for node in nodes:
             stack.enter_context(attach_strace(cluster, node, *options))
+        yield
+
+
+@contextlib.contextmanager
+def fail_builds(cluster, node):
+    """Keep the background threads of `node` from creating files, so that no seal or rewrite ends."""
+    options = ["-e", "trace=openat", "-e", "inject=openat:error=EIO"]
+    with contextlib.ExitStack() as stack:
+        for path in Path(f"/proc/{cluster.processes[node].pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if (path / "comm").read_text().startswith("background"):
+                    stack.enter_context(attach_strace(cluster, node, *options, thread_id=path.name))
         yield
 
 

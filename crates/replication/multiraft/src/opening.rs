@@ -21,6 +21,8 @@ const MIN_WAITING_BYTES: u64 = 128 << 10;
 const MAX_LOG_BYTES: u64 = 64 << 20;
 /// Opening holds a state file, its decoded documents and their memtable at once.
 const STATE_FACTOR: u64 = 3;
+/// Opening takes at least this multiple of a state file, because it decodes a copy of the whole file.
+const MIN_STATE_FACTOR: u64 = 2;
 /// The memtable of ordinary entries takes up to about this multiple of their size.
 const LOG_FACTOR: u64 = 4;
 /// Texts of distinct words take up to this multiple of the estimate of these two factors.
@@ -88,7 +90,7 @@ impl OpeningPermit {
                      without the majority of their shards and free disk space; start it together with its peers, or once \
                      with a --memory-limit of about {}MiB",
                     limit_bytes >> 20,
-                    (required_bytes / 3 * 4 + MIN_OTHER_BYTES) >> 20
+                    compute_limit_mib(required_bytes)
                 ));
             }
             runtime.sleep(POLL_INTERVAL).await;
@@ -105,6 +107,43 @@ impl Drop for OpeningPermit {
     }
 }
 
+/// Returns the memory limit that leaves `required_bytes` to the memtables.
+fn compute_limit_mib(required_bytes: u64) -> u64 {
+    (required_bytes / 3 * 4 + MIN_OTHER_BYTES) >> 20
+}
+
+/// Returns the length of the checkpoint file `name`, or 0 if it is damaged, which opening reports. It blocks.
+fn read_file_length(shared: &Shared, group: GroupId, name: &str) -> u64 {
+    let (disk, path) = (&shared.runtime.disk, shared.get_group_directory(group).join(name));
+    // The files of a snapshot are moved only when their replica opens.
+    let file = disk.open_file(&path).or_else(|_| disk.open_file(&shared.get_incoming_directory(group).join(name)));
+    file.and_then(|file| file.get_length()).unwrap_or(0)
+}
+
+/// Fails the start of a node if one of its `checkpoints` cannot be loaded within the memory limit even alone. A lower bound
+/// decides that, so no start that would fit is refused. It blocks.
+pub(crate) fn check_state_files(
+    shared: &Shared,
+    checkpoints: &[(GroupId, Arc<StoredCheckpoint>)],
+) -> anyhow::Result<()> {
+    let mut max_state_bytes = 0;
+    for (group, checkpoint) in checkpoints {
+        for name in checkpoint.get_files().iter().filter(|name| shared.factory.is_loaded_file(name)) {
+            max_state_bytes = max_state_bytes.max(read_file_length(shared, *group, name));
+        }
+    }
+    let limit_bytes = shared.runtime.memory.get_limit_bytes();
+    anyhow::ensure!(
+        MIN_STATE_FACTOR * max_state_bytes <= limit_bytes,
+        "one shard has {} MiB of recent writes that are in no segment, and loading them does not fit the node's memory \
+         limit of {} MiB; start it once with a --memory-limit of about {}MiB, and purge its collections",
+        max_state_bytes >> 20,
+        limit_bytes >> 20,
+        compute_limit_mib(UNDERESTIMATE_FACTOR * STATE_FACTOR * max_state_bytes)
+    );
+    Ok(())
+}
+
 /// Waits until `handle` may load `checkpoint` and apply its log, or is closed. Returns `None` if nothing is counted.
 pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &StoredCheckpoint) -> Option<OpeningPermit> {
     let (shared, group) = (&handle.shared, handle.get_group());
@@ -112,13 +151,9 @@ pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &Stor
     let log_bytes = handle.tail_bytes.load(Relaxed).min(MAX_LOG_BYTES);
     let mut byte_count = log_bytes;
     for name in checkpoint.get_files().iter().filter(|name| shared.factory.is_loaded_file(name)) {
-        let (disk, path) = (runtime.disk.clone(), shared.get_group_directory(group).join(name));
-        // The files of a snapshot are moved only when their replica opens.
-        let received_path = shared.get_incoming_directory(group).join(name);
-        let read_length = move || disk.open_file(&path).or_else(|_| disk.open_file(&received_path))?.get_length();
-        let length = runtime.run_blocking(Pool::Disk, read_length).await;
-        // Opening reports a damaged file.
-        byte_count += STATE_FACTOR * length.unwrap_or(0);
+        let (shared, name) = (shared.clone(), name.clone());
+        let read_length = move || read_file_length(&shared, group, &name);
+        byte_count += STATE_FACTOR * runtime.run_blocking(Pool::Disk, read_length).await;
     }
     if group == GroupId::METADATA || byte_count < MIN_WAITING_BYTES {
         return None;

@@ -17,6 +17,7 @@ use crate::applier::run_applier;
 use crate::group::{Group, is_superseded_by};
 use crate::log::ReplicaLog;
 use crate::log_writer::BatchNumber;
+use crate::opening::check_state_files;
 use crate::record::{HardState, ReplicaRecord, StoredCheckpoint, WalRecord};
 use crate::replay::RestoredNode;
 use crate::shared::{GROUPS_DIRECTORY, INCOMING_DIRECTORY};
@@ -57,6 +58,8 @@ impl Driver {
     pub async fn restore(&mut self, node: RestoredNode) -> anyhow::Result<()> {
         self.tombstones.highest_replicas = node.tombstones;
         self.tombstones.oldest_location = node.tombstone_location;
+        let checkpoints =
+            Vec::from_iter(node.replicas.iter().map(|it| (it.record.group, it.record.checkpoint.clone())));
         for replica in node.replicas {
             let mut group = Group::new(&mut self.context, &replica.record, replica.log)
                 .with_context(|| format!("the stored state of group {} is invalid", replica.record.group))?;
@@ -72,7 +75,9 @@ impl Driver {
             disk.sync_directory(&shared.directory)?;
             Ok([disk.list_directory(&directories[0])?, disk.list_directory(&directories[1])?])
         };
-        let names = self.context.shared.runtime.run_blocking(Pool::Disk, list_names).await;
+        let shared = self.context.shared.clone();
+        let inspect_files = move || check_state_files(&shared, &checkpoints).map(|()| list_names());
+        let names = self.context.shared.runtime.run_blocking(Pool::Disk, inspect_files).await?;
         let [group_names, incoming_names] = names.context("cannot prepare the directories of the replicas")?;
         let parse_ids = |names: Vec<String>| names.into_iter().filter_map(|name| name.parse().ok().map(GroupId));
         // A partly received snapshot of a new replica is kept, so that its transfer resumes.
