@@ -325,7 +325,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [`export` waited repeatedly for a paused node](bugs/export-returns-to-paused-node.md)
 - [External versions and feed deletions were forgotten early](bugs/external-versions-forgotten-early.md)
 - [A split whose links fail takes its shard offline](bugs/failed-link-stops-split.md)
-- [Failed requests in a drain, and others without a known cause (partly open)](bugs/failed-requests-under-load.md)
+- [Failed requests in a drain, after the loss of a zone, and without a known cause (partly open)](bugs/failed-requests-under-load.md)
 - [Bytes whose sync had failed were later trusted from the page cache](bugs/failed-sync-is-trusted.md)
 - [A failed thread start aborted a node](bugs/failed-thread-start-aborts-node.md)
 - [A feed cursor omitted changes after all directories returned to a copy](bugs/feed-cursor-after-rollback.md)
@@ -509,6 +509,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A partial linearizable search used replaced synonyms](bugs/partial-search-uses-old-synonyms.md)
 - [A patch of one text field erased the others at version 1](bugs/patch-erases-fields-at-version-1.md)
 - [Patches copied memory that nothing counted](bugs/patches-copy-uncounted-memory.md)
+- [After metadata patches, a start exceeded a lowered memory limit](bugs/patches-exceed-lowered-memory-limit.md)
 - [One paused node delays half of a client's calls](bugs/paused-node-takes-client-slots.md)
 - [The phrase `"3月"` found `3个月`](bugs/phrase-skips-character.md)
 - [A piped import dropped rows when `$TMPDIR` filled](bugs/piped-import-drops-rows.md)

@@ -88,6 +88,8 @@ def test_forms_have_their_usual_meaning(cluster):
         "Re: refund": "c",
         "Re: refund, refund...refund": "c",
         "Re: [refund]": "c",
+        "Re: 'refund'": "c",
+        "Re: 您好\uff0c退款": "",
         "created:2024-03": "c",
         "created:2025": "d",
         "id:(a OR e OR x)": "ae",
@@ -138,7 +140,7 @@ def test_other_operators_are_refused(cluster):
     others += ";status:NOT closed;status: NOT closed;status: -closed;balance:(0 TO 5);created:2024-01 TO 2024-03"
     others += ";balance: 0 TO 5;sku:(a TO c);status:NOT -closed"
     others += ';name:("a" TO "m");NOT name:(a TO "m n");name: [a TO m];priority: 1..3;priority:1 .. 3'
-    others += ";status: open,pending;NOT status: 'on hold';priority:(1 \uff34\uff2f 3)"
+    others += ";status: open,pending;priority: 1..*;priority:(1 \uff34\uff2f 3)"
     for text in f"{operators};{operators.translate(FULL_WIDTH)};{others}".split(";"):
         expect_invalid(send_query(cluster, collection, text), "quote")
     expect_invalid(send_query(cluster, collection, '"lost card”'), "not closed")

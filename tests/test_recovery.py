@@ -33,7 +33,7 @@ def test_no_shard_is_founded_on_the_disks_that_a_recovery_has_named_as_lost():
         for method, path, body in requests:
             response = cluster.send(1, method, path, body, timeout=40)
             assert response.status == 503 and "without the nodes [2, 3]" in str(response.body), response
-        cluster.create_collection("notes", replicas=1)
+        cluster.send_checked(1, "PATCH", cluster.create_collection("notes", replicas=1), {"replicas": 3})
         for node in (2, 3):
             cluster.start_node(node)
         for method, path, body in requests:
@@ -41,6 +41,21 @@ def test_no_shard_is_founded_on_the_disks_that_a_recovery_has_named_as_lost():
                 partial(lambda *request: cluster.send(1, *request, timeout=40).status == 200, method, path, body)
             )
         cluster.wait_until_green()
+
+
+def test_running_reindex_waits_for_the_nodes_that_a_recovery_has_named_as_lost():
+    with Cluster() as cluster:
+        collection = cluster.create_collection()
+        cluster.write_bulk(collection, [{"id": str(id)} for id in range(300)])
+        cluster.send_checked(1, "POST", f"{collection}/reindex", {"shards": 2, "max_documents_per_second": 30})
+        for node in (2, 3):
+            cluster.stop_node(node)
+            shutil.rmtree(cluster.get_data_directory(node))
+        cluster.force_recovery(1, [2, 3])
+        assert not poll_until(lambda: "the reindex is cancelled" in cluster.read_log(1), 3)
+        for node in (2, 3):
+            cluster.start_node(node)
+        wait_until(lambda: cluster.read_json(collection).get("shards") == 2, 180)
 
 
 def test_recreated_shards_begin_at_the_cluster_version():

@@ -19,5 +19,7 @@ Now the usual spellings of `true` count, and so do the words of the flag's whole
 a key counts unless its value is false, 0 or empty. `-status` now does leave every ticket with a status undecided, which loses nothing, and the response says so.
 
 **What a third tester found.** `spam -legalHold` deleted `"legalHold": {"active": true}`, `"isLegalHold": true` and `"legal_hold_since": "2024"`, and `-vip` the tag `VIPCustomer`. Only the key was split into words, and not the exclusion.
-Now a key or tag also has each run of up to four of its words as one word, and a flag has the keys above it as they are written. `an_exclusion_matches_consecutive_words_of_a_key_or_tag_in_any_spelling` failed before.
-An exclusion thus also leaves a document undecided if a short metadata value has its letters in two words, as `a part` for `-apart`. The CPU time was not measured.
+Now an exclusion of at least three letters and digits also counts if those are consecutive words of a key or value, however either is spelled. `an_exclusion_matches_consecutive_words_of_a_key_or_tag_in_any_spelling` failed before.
+So `-apart` also leaves a document undecided whose metadata has `a part`.
+
+**Failed attempt.** The first form analyzed a second spelling of each value, with every run of its words joined. A fourth tester found that `-"2fa reset"` then deleted the tag `2faReset`, that `-2023` matched the time `20:23:12`, and that deletions took 3.6 times the CPU time.

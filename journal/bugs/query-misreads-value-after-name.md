@@ -14,8 +14,9 @@
 
 **What its tester found.** `balance: 0 TO 5`, `sku:(a TO c)` and `status:NOT -closed` still matched nothing, and are a 400 now.
 
-**What a later tester found.** A range with a quoted bound, as in `name:("alice" TO "mary")`, and a range, list or single quotes after a space, as in `priority: 1..3`, were still read as words. They are a 400 now.
+**What a later tester found.** A range with a quoted bound, as in `name:("alice" TO "mary")`, and a range or list after a space, as in `priority: 1..3`, were still read as words. They are a 400 now.
 Prose such as `Re: refund, please` or `Re: [refund]` stays words. The new cases of `test_other_operators_are_refused` failed before.
+That fix first refused single quotes and Chinese commas there too, until its tester pasted `KeyError: 'id'` and Chinese subjects. So `status: 'on hold'`, `priority: 1,2` and `status: [open, pending]` stay words, as the manual says of prose.
 
 `id:>5` tested only a metadata key `id`, because no filter compared a document's id as a number.
 

@@ -7,7 +7,10 @@ and drains never ended, until a second forced recovery.
 
 **Cause.** The placement ignored that the recovery had named the nodes as lost. The new shards' founders were their lost disks, so no majority could ever exist.
 
-**Fix.** From version 5, the placement refuses with a 503 that names the nodes if a shard would lack a majority without them. It already preferred running nodes, so this happens only if too few remain.
+**Fix.** From version 5, a creation, restore or reindex gets a 503 that names the nodes if a shard would lack a majority without them. The placement already preferred running nodes, so this happens only if too few remain.
+
+**Failed attempt.** The check was first in the placement itself, which has more callers. A tester, also a model, then saw a higher `replicas` refused, and an earlier finder's script saw a running reindex cancelled instead of restarted.
+`test_running_reindex_waits_for_the_nodes_that_a_recovery_has_named_as_lost` failed with that form.
 
 **Rejected.** Founding such a shard on the survivors alone would acknowledge writes with fewer copies than were asked for.
 

@@ -76,7 +76,7 @@ pub fn plan_collection<Condition: Ord>(
     };
     settings.check_vector_type(state.version)?;
     settings.check_max_shard_documents(state.version)?;
-    let mut shards = place_shards(state, &settings, get_condition)?;
+    let mut shards = place_shards(state, &settings, get_condition);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     let mut collection = Collection {
         id,
@@ -109,6 +109,23 @@ impl Collection {
 }
 
 impl ClusterState {
+    /// Fails if a shard of the planned `collection` needs the vote of a disk that a forced recovery has named as lost,
+    /// because it could never elect a leader.
+    pub fn check_founders(&self, collection: &Collection) -> Result<()> {
+        for founders in collection.shards.iter().map(|placement| &placement.target.voters) {
+            let lost_nodes = Vec::from_iter(founders.iter().filter(|node| self.lost_nodes.contains(node)));
+            if 2 * lost_nodes.len() >= founders.len() {
+                let message = format!(
+                    "a new shard of {} replicas has no majority without the nodes {lost_nodes:?}, which a forced recovery \
+                     has named as lost; start them on empty directories, or add new nodes and drain them",
+                    founders.len()
+                );
+                return Err(Error::new(ErrorCode::NoQuorum, message));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the log index at which the shards of `collection` began. Two restores of one backup begin in the same epoch,
     /// even in clusters that know nothing of each other, and so do their reindexes. From version 3 on, the collection's
     /// random id therefore selects an index in the first half of that epoch.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use raftsearch_model::{CollectionSettings, Error, ErrorCode, NodeId, Result};
+use raftsearch_model::{CollectionSettings, NodeId};
 use raftsearch_multiraft::Target;
 
 use crate::{ClusterState, Collection, ShardPlacement, Topology};
@@ -77,13 +77,12 @@ pub(crate) fn get_leaders(target: &Target) -> &[NodeId] {
 }
 
 /// Places every shard of a new collection. The cluster must have at least `settings.replicas` active nodes. A replica goes
-/// to one of the nodes with the highest `get_condition` that may hold it. Fails if a shard would need the vote of a disk
-/// that a forced recovery has named as lost, because it could never elect a leader.
+/// to one of the nodes with the highest `get_condition` that may hold it.
 pub(crate) fn place_shards<Condition: Ord>(
     state: &ClusterState,
     settings: &CollectionSettings,
     get_condition: impl Fn(NodeId) -> Condition,
-) -> Result<Vec<ShardPlacement>> {
+) -> Vec<ShardPlacement> {
     let replica_count = settings.replicas as usize;
     let topology = Topology::new(state, |_| false);
     let domain_limit = topology.compute_domain_limit(replica_count);
@@ -108,21 +107,13 @@ pub(crate) fn place_shards<Condition: Ord>(
         let leader = leader_loads.find_least_loaded(&topology, healthy_voters).unwrap_or(voters[0]);
         leader_loads.add(leader, 1);
         voters.sort_unstable();
-        let lost_nodes = Vec::from_iter(voters.iter().filter(|node| state.lost_nodes.contains(node)));
-        if 2 * lost_nodes.len() >= replica_count {
-            let message = format!(
-                "a new shard of {replica_count} replicas has no majority without the nodes {lost_nodes:?}, which a forced \
-                 recovery has named as lost; start them on empty directories, or add new nodes and drain them"
-            );
-            return Err(Error::new(ErrorCode::NoQuorum, message));
-        }
-        Ok(ShardPlacement {
+        ShardPlacement {
             initial_members: voters.iter().map(|node| (*node, state.nodes[node].disk)).collect(),
             current_nodes: voters.clone(),
             configuration_index: 0,
             learner_nodes: Vec::new(),
             target: Target { voters, preferred_leader: Some(leader), ..Target::default() },
-        })
+        }
     };
     (0..settings.shards).map(place_shard).collect()
 }

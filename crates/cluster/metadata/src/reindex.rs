@@ -201,7 +201,7 @@ pub fn plan_reindex<Condition: Ord>(
         )));
     }
     state.check_replica_count(settings.replicas)?;
-    let mut shards = place_shards(state, &settings, get_condition)?;
+    let mut shards = place_shards(state, &settings, get_condition);
     shards.iter_mut().for_each(|placement| placement.configuration_index = first_epoch << EPOCH_SHIFT);
     let name = source.name.clone();
     let mut target = Collection {

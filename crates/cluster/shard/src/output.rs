@@ -113,7 +113,7 @@ pub fn decode_output(output: &[u8]) -> Result<Vec<Result<WriteResult>>> {
             ErrorCode::NoQuorum,
             "a forced recovery has lost the idempotency keys from before a reindex, so a write with an `Idempotency-Key` \
              cannot be told from a retry until the old shards are deleted, about 15 minutes after the recovery; this \
-             attempt was not applied, and a write without that header is accepted",
+             attempt was not applied, and a new write, unlike a retry, may be sent without that header",
         ),
         Ok(Output::Malformed) => (ErrorCode::InvalidRequest, "the write is malformed or does not fit the collection"),
         Err(_) => (ErrorCode::OutcomeUnknown, "the shard's result could not be decoded"),

@@ -185,6 +185,11 @@ fn an_exclusion_matches_consecutive_words_of_a_key_or_tag_in_any_spelling() {
         ("hold", json!({"tags": ["GDPRHold"]})),
         ("vip", json!({"tags": ["VIPCustomer"]})),
         ("hold", json!({"tags": tags})),
+        ("hold", json!({"tags": format!("{}legalHold", "customer\n".repeat(100))})),
+        ("\"2fa reset\"", json!({"tags": ["2faReset"]})),
+        ("\"keep for SOC2\"", json!({"tags": ["keepForSOC2"]})),
+        ("\"PayPal dispute\"", json!({"tags": ["PayPalDispute"]})),
+        ("\"do not delete\"", json!({"DONOTDELETE": true})),
     ];
     for (word, metadata) in cases {
         for selection in [parse_selection(&format!("spam -{word}")).unwrap(), parse_negation(word)] {
@@ -192,6 +197,14 @@ fn an_exclusion_matches_consecutive_words_of_a_key_or_tag_in_any_spelling() {
                 .map(|it| classify_document(&selection, "1", "spam", it));
             assert_eq!(verdicts, [Verdict::Undecided, Verdict::Selected], "{word}: {metadata}");
         }
+    }
+}
+
+#[test]
+fn an_excluded_number_does_not_match_the_digits_of_a_time_or_price() {
+    for (number, value) in [("2023", "20:23:12"), ("1999", "19.99")] {
+        let selection = parse_selection(&format!("spam -{number}")).unwrap();
+        assert_eq!(classify_document(&selection, "1", "spam", json!({"value": value})), Verdict::Selected, "{number}");
     }
 }
 

@@ -212,6 +212,7 @@ impl Context<'_> {
         let analyzer_version = Analyzer::select_version(state.version);
         Analyzer::new(&request.analyzer, analyzer_version)?;
         let collection = plan_collection(state, id, name, request.clone(), analyzer_version, get_condition)?;
+        state.check_founders(&collection)?;
         raftsearch_context::check_replica_memory(&self.member.runtime.memory, state, &collection)?;
         Ok(collection)
     }

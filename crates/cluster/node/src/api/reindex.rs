@@ -91,6 +91,7 @@ impl Node {
                         state,
                         request.shards.is_none().then(|| source.get_initial_shard_count()),
                     );
+                    state.check_founders(&target)?;
                     check_replica_memory(&member.runtime.memory, state, &target)?;
                     check_copy_space(member, source, &target)?;
                     ReindexCommand::Begin {

@@ -124,7 +124,7 @@ pub(super) fn find_value_problem(value: &str) -> Option<&str> {
     }
 }
 
-/// Like [`find_value_problem`], for the `value` of `name: value`. That may be prose, with a final comma or an ellipsis.
+/// Like [`find_value_problem`], for the `value` of `name: value`. That may be prose, with commas, quotes or an ellipsis.
 pub(super) fn find_spaced_value_problem(value: &str) -> Option<&str> {
     let folded = fold_width(value);
     let has_infix = |infix: &str, is_operand: fn(char) -> bool| {
@@ -132,8 +132,8 @@ pub(super) fn find_spaced_value_problem(value: &str) -> Option<&str> {
             .split_once(infix)
             .is_some_and(|(left, right)| left.ends_with(is_operand) && right.starts_with(is_operand))
     };
-    let has_operator =
-        has_infix("..", char::is_alphanumeric) || has_infix(",", char::is_alphabetic) || folded.starts_with('\'');
+    let is_range = has_infix("..", |it| it.is_alphanumeric() || it == '*');
+    let has_operator = is_range || has_infix(",", |it| it.is_alphabetic() && !is_unspaced(it));
     find_value_problem(value).filter(|_| has_operator)
 }
 

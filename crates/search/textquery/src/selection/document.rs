@@ -51,13 +51,11 @@ impl<'a> StoredDocument<'a> {
     /// No list of spellings could tell which of them should spare a document.
     pub(super) fn has_sparing_metadata(&self, is_match: &mut dyn FnMut(&str, &str) -> bool) -> bool {
         self.has_metadata_text(has_set_value, &mut |key, text| {
-            let mut is_name_match = |name: &str| {
-                name.len() <= 2 * MAX_FIELD_NAME_BYTES && respell_name(name).is_some_and(|it| is_match(key, &it))
+            let has_camel_case = || {
+                text.chars().zip(text.chars().skip(1)).any(|(left, right)| left.is_lowercase() && right.is_uppercase())
             };
-            let has_name_match = is_name_match(text)
-                || text.len() > 2 * MAX_FIELD_NAME_BYTES
-                    && text.split([',', ';', '|', ' ']).take_while(|_| !should_stop(50)).any(is_name_match);
-            has_name_match || is_match(key, text)
+            is_match(key, text)
+                || text.len() <= MAX_FIELD_NAME_BYTES && has_camel_case() && is_match(key, &text.to_title_case())
         })
     }
 
@@ -65,21 +63,6 @@ impl<'a> StoredDocument<'a> {
         let json = self.content.metadata.as_json();
         json != "{}" && has_value("", json, is_set, is_match)
     }
-}
-
-/// The most words of a name that an excluded word may join, as `doNotDelete` joins three.
-const MAX_JOINED_WORDS: usize = 4;
-
-/// Returns the words of `name`, and then each run of them as one word, unless it has only one. So `isLegalHold` and
-/// `legal_hold_since` both have `hold`, `legal hold` and `legalHold`.
-fn respell_name(name: &str) -> Option<String> {
-    let characters = Vec::from_iter(name.chars());
-    let runs = characters.chunk_by(|left, right| left.is_numeric() == right.is_numeric());
-    let spaced_name = Vec::from_iter(runs.map(String::from_iter)).join(" ").to_title_case();
-    let words = Vec::from_iter(spaced_name.split_whitespace());
-    let joined_words = (2..=MAX_JOINED_WORDS).flat_map(|count| words.windows(count)).map(|run| run.concat());
-    let text = joined_words.fold(spaced_name.clone(), |text, word| text + " " + &word);
-    (words.len() > 1 && !should_stop(text.len() * 20)).then_some(text)
 }
 
 /// Returns whether the JSON text of a value sets its key.

@@ -16,6 +16,8 @@ use super::numbers::{PHONE_DIGITS, count_digits};
 pub(super) const SENTENCE_PUNCTUATION: [char; 5] = ['.', ',', ';', '?', '!'];
 /// The letters and digits of all forms of a text are kept up to this size, however short the text is.
 const MIN_CACHE_BYTES: usize = 1 << 20;
+/// A shorter literal would often be in the random letters of an id.
+const MIN_NAME_BYTES: usize = 3;
 
 /// One field of a document. Most fields lack a literal's letters and digits, and need no spelling.
 pub(super) struct StoredField<'a> {
@@ -146,6 +148,24 @@ impl Literal {
         self.alphanumerics.iter().any(|sequence| !should_stop(alphanumerics.len()) && alphanumerics.contains(sequence))
     }
 
+    /// Returns whether the text's letters and digits are consecutive words of the key or tag `name`, in any spelling. So
+    /// `legalHold` and `legal hold` are both in `isLegalHold`, `legal_hold_since` and `LEGALHOLD`. A number is in none,
+    /// because `20:23` is not `2023`.
+    pub fn is_in_name(&self, name: &StoredField<'_>) -> bool {
+        let pattern = self.alphanumerics[0].as_str();
+        if pattern.len() < MIN_NAME_BYTES || !pattern.contains(char::is_alphabetic) || !name.has_alphanumerics(self) {
+            return false;
+        }
+        let (mut text, mut boundaries) = (String::new(), vec![0]);
+        for word in split_name(&name.source).take_while(|_| !should_stop(50)) {
+            text += &collect_alphanumerics(word);
+            boundaries.push(text.len());
+        }
+        let is_boundary = |offset| boundaries.binary_search(&offset).is_ok();
+        iterate_starts(&text, pattern)
+            .any(|start| is_boundary(start) && (self.is_prefix || is_boundary(start + pattern.len())))
+    }
+
     pub fn classify_field(&self, field: &StoredField<'_>) -> Verdict {
         if self.text.is_empty() || !field.has_alphanumerics(self) {
             return Verdict::Spared;
@@ -171,6 +191,22 @@ impl Literal {
         let is_whole = |start| field.is_whole(start + sign_length..start + self.text.len(), self.is_prefix);
         !should_stop(text.len()) && iterate_starts(text, &self.text).any(is_whole)
     }
+}
+
+/// Returns the words of a name such as `has2FA`, `GDPRHold` or `legal_hold`.
+fn split_name(mut rest: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let starts_word = |&(previous, (offset, next)): &(char, (usize, char))| {
+            let precedes_lowercase = || rest[offset + next.len_utf8()..].starts_with(char::is_lowercase);
+            !previous.is_alphanumeric()
+                || previous.is_numeric() != next.is_numeric()
+                || next.is_uppercase() && (!previous.is_uppercase() || precedes_lowercase())
+        };
+        let next_start = rest.chars().zip(rest.char_indices().skip(1)).find(starts_word);
+        let word;
+        (word, rest) = rest.split_at(next_start.map_or(rest.len(), |(_, (offset, _))| offset));
+        (!word.is_empty()).then_some(word)
+    })
 }
 
 /// Returns the offset of each occurrence of the non-empty `pattern` in `text`, including those that overlap.

@@ -258,8 +258,11 @@ impl TextSelection {
         fields.iter().any(|(name, text)| has_decoding(&text.source, &mut |text| is_sparing(name, text)))
             || self.hidden_fields.is_empty()
                 && document.has_sparing_metadata(&mut |key, text| {
+                    let name = StoredField::without_decodings(text);
+                    let is_in_name = |it: &&Condition| it.field.is_none() && it.literal.is_in_name(&name);
                     // `-status:open` may have been meant for the metadata.
                     conditions.iter().any(|it| it.field.as_ref().is_some_and(|name| is_same_field(name, key)))
+                        || conditions.iter().any(is_in_name)
                         || is_sparing(key, text)
                         || has_decoding(text, &mut |text| is_sparing(key, text))
                 })
