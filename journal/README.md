@@ -655,6 +655,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A retired shard of a dropped collection acknowledged writes](bugs/retired-shard-acknowledges-after-drop.md)
 - [The retry of a creation describes the collection's later state](bugs/retried-creation-describes-later-state.md)
 - [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
+- [After a forced recovery, a retry through a moved alias applies twice (open)](bugs/retry-after-recovery-behind-alias.md)
 - [A retry applied again after a forced recovery of a replaced shard](bugs/retry-after-recovery-of-replaced-shard.md)
 - [A keyed retry writes purged text to the log again](bugs/retry-logs-purged-text.md)
 - [Does the simulator fail without the fixes?](bugs/reverted-fixes.md)
@@ -795,6 +796,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An upgrade widened the filters of stored API keys](bugs/upgrade-widens-key-filters.md)
 - [An upgrade widened a key's month and year bounds](bugs/upgrade-widens-key-month-bounds.md)
 - [Cursors, retries and wide integers changed their meaning in the upgrade from 0.1.0 (partly open)](bugs/values-change-meaning-in-upgrade.md)
+- [A repeated write conflicts if its vector lies between two 32-bit floats (open)](bugs/vector-encodings-round-differently.md)
 - [Digests and the scrub missed damage that a restart would meet](bugs/verification-skips-checkpoint-files.md)
 - [A cluster at version 3 keeps six losses and leaks](bugs/version-3-keeps-losses.md)
 - [A memtable's vocabulary never finished](bugs/vocabulary-build-restarts.md)

@@ -231,6 +231,44 @@ def test_applied_batch_with_a_versioned_last_row_is_not_split_under_a_lowered_li
     assert "may have applied this row" in result.stderr
 
 
+def test_part_that_a_resumed_import_has_given_up_is_not_sent_after_a_later_one(importer):
+    def resume_import(limit, lost_text=None):
+        def limit_body(request, forward):
+            response = ProxyResponse(413) if len(request.body) > limit else forward(request)
+            return None if lost_text and request.body.count(b"\n") == 1 and lost_text in request.body else response
+
+        importer.proxy.handle = limit_body
+        return importer.run_import("--checkpoint", "checkpoint")
+
+    importer.write_rows({"id": 1, "text": "earlier" * 300}, {"id": 1, "text": "last", "external_version": 5})
+    assert "resumes it" in resume_import(1500, b"earlier").stderr
+    assert "resumes it" in resume_import(1500, b"last").stderr
+    assert "may have applied this row" in resume_import(9000).stderr
+    assert importer.read_texts() == ["last"]
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_rows_that_fail_on_their_own_first_attempt_do_not_stop_the_import(cluster, importer, is_expired):
+    def limit_body(request, forward):
+        return ProxyResponse(413) if len(request.body) > 250 else forward(request)
+
+    if is_expired:
+        cluster.write_bulk(importer.path, [{"tenant": "acme", "id": id} for id in range(4)])
+        rows = [{"op": "patch", "id": id, "metadata": {"note": "interrupt"}} for id in range(4)]
+        rows += [{"op": "delete", "id": id} for id in range(4)]
+    else:
+        rows = [{"id": id, "text": "interrupt", "external_version": 5} for id in range(8)]
+    importer.write_rows(*rows, {"id": 9, "text": "end"})
+    options = ("--checkpoint", "checkpoint", "--batch-size", 8, "--max-rejects", 1, "--concurrency", 1)
+    assert importer.run_import(*options).returncode == 1
+    importer.proxy.forward_request(importer.held_request)
+    if is_expired:
+        importer.set_send_time(0, int(time.time()) - 3600)
+    importer.proxy.handle = limit_body
+    assert "resumes it" not in importer.run_import(*options).stderr
+    assert "end" in importer.read_texts()
+
+
 def test_rows_that_an_expired_batch_may_have_applied_do_not_stop_the_import(importer):
     options = ("--checkpoint", "checkpoint", "--batch-size", 4, "--max-rejects", 1)
     rows = [{"id": id, "text": "interrupt", "external_version": 5} for id in range(10)]

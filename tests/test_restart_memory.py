@@ -6,6 +6,7 @@ import random
 import re
 import signal
 import string
+import time
 
 from support.cluster import Cluster
 from support.disks import MemoryVolume, attach_strace
@@ -92,6 +93,11 @@ def test_start_stays_within_a_lowered_memory_limit():
         assert cluster.read_memory_mib(1, "VmHWM") < 512
 
 
+def split_all_shards(cluster, collection, shard_count):
+    for shard in range(shard_count):
+        wait_until(lambda it=shard: cluster.send(1, "POST", f"{collection}/shards/{it}/split").status in (200, 404))
+
+
 def test_replicas_from_snapshots_open_within_the_memory_limit():
     generator = random.Random(1)
     with Cluster(environment={"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}) as cluster:
@@ -100,13 +106,34 @@ def test_replicas_from_snapshots_open_within_the_memory_limit():
         for start in range(0, 4000, 200):
             lines = [{"id": id, "text": generator.randbytes(6000).hex(" ", 4)} for id in range(start, start + 200)]
             cluster.write_bulk(collection, lines)
-        for shard in range(24):
-            wait_until(lambda it=shard: cluster.send(1, "POST", f"{collection}/shards/{it}/split").status in (200, 404))
+        split_all_shards(cluster, collection, 24)
         cluster.environments[3] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
         cluster.start_node(3)
         wait_until(lambda: cluster.send(3, "GET", "/ready").status == 200 or cluster.get_exit_codes(), 180)
         cluster.wait_until_green(timeout=180)
         assert cluster.read_memory_mib(3, "VmHWM") < 256
+
+
+def test_node_that_serves_does_not_exit_if_it_loses_its_peers_while_snapshots_wait_for_memory():
+    generator, environment = random.Random(1), {"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}
+    with Cluster(environment=environment) as cluster:
+        cluster.environments[3] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
+        cluster.restart_node(3)
+        # A node counts as starting for 30 s.
+        end_of_start = time.monotonic() + 31
+        collection = cluster.create_collection(shards=24)
+        cluster.wait_until_green()
+        cluster.signal_node(3, signal.SIGSTOP)
+        for start in range(0, 6000, 200):
+            ids = range(start, start + 200)
+            cluster.write_bulk(collection, [{"id": id, "text": generator.randbytes(6000).hex(" ", 4)} for id in ids])
+        split_all_shards(cluster, collection, 24)
+        time.sleep(max(0, end_of_start - time.monotonic()))
+        cluster.signal_node(3, signal.SIGCONT)
+        wait_until(lambda: cluster.read_metric(3, "raftsearch_raft_snapshots_installed_total") >= 20, 120)
+        for node in (1, 2):
+            cluster.stop_node(node)
+        assert not poll_until(cluster.get_exit_codes, 50)
 
 
 def read_required_limit_mib(cluster):

@@ -14,3 +14,5 @@ whose frequency tells whether it is rare. So `주문 7` in a document counts too
 **Tests.** `test_punctuated_word_with_a_digit_is_an_identifier_only_if_it_is_rare`, whose case `12.{}` failed before. `test_rare_identifier_ranks_its_document_first` and `test_key_with_a_name_in_an_unspaced_script_is_an_identifier_if_it_is_rare` failed before the later fix.
 
 **Cost.** A rare price in a hybrid query now gets the bonus too. nDCG was not measured again.
+
+**What its tester found.** Such a key adds a term to `keyword_score` only in a hybrid search: 3.599 against 2.399 without a vector. Scoring it in keyword searches would change their results, so the manual states the difference.

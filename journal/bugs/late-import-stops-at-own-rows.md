@@ -11,3 +11,6 @@
 **Test.** `test_rows_that_an_expired_batch_may_have_applied_do_not_stop_the_import` failed before.
 
 **Cost.** None.
+
+**What its tester found.** The import still stopped on patches of documents that it had deleted itself, and on conflicts after a lower body limit had split a batch. Both count as possibly applied now, in any repeated batch.
+`test_rows_that_fail_on_their_own_first_attempt_do_not_stop_the_import` failed before.

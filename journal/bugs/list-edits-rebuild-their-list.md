@@ -17,3 +17,5 @@ blocked their shard for 3 to 6 s. An edit of a single value now counts the metad
 
 **Second independent test.** Another model found that this counted too much: of 5,000 `remove` lines for a key that is `null`, beside 0.9 MB of other metadata, only 630 applied in 5 s. An edit now counts only the values that it copies or indexes.
 `list_edits_of_small_values_do_not_count_the_other_metadata_as_work` failed before, with 11 of 1,000 lines in an entry.
+
+Its tester found one case that remains slow, with right results: lines that edit a large list, but are refused because another of their keys holds an object.

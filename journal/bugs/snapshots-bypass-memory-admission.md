@@ -11,3 +11,6 @@
 **Test.** `test_replicas_from_snapshots_open_within_the_memory_limit` failed before, with 483 MiB.
 
 **Cost.** On a node whose memtables exceed twice their share, a replica from a snapshot now waits for its turn, like the others.
+
+**What its tester found.** The fix let a node that served exit, if it lost its peers while snapshots waited for memory. The 30 s in which that fails a start were counted from the first waiting replica, and are now counted from the start.
+`test_node_that_serves_does_not_exit_if_it_loses_its_peers_while_snapshots_wait_for_memory` failed before. Such a node opens those replicas after 30 s, and can then exceed its limit, as before the fix.

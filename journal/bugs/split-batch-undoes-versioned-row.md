@@ -12,3 +12,6 @@ That needed no change of the limit: the 413 of another batch sufficed.
 **Test.** `test_applied_batch_with_a_versioned_last_row_is_not_split_under_a_lowered_limit` failed before.
 
 **Cost.** One more write of the checkpoint for each such request. If the import is killed between such a request and its 413, its rows are rejected as possibly applied, although none was.
+
+**What its tester found.** A resumed import gave up a request that was too large to repeat, but did not record that. After a second interruption and a higher limit, it sent that request after the later ones, and exited with 0.
+Batches with appends had this before, and the fix had extended it. The checkpoint records it now. `test_part_that_a_resumed_import_has_given_up_is_not_sent_after_a_later_one` failed before.

@@ -40,6 +40,8 @@ pub struct Batch {
     pub is_unrepeatable: bool,
     /// Whether its keys had expired when it was formed, so that it lacks the rows that must not apply twice.
     pub is_expired: bool,
+    /// Whether an interrupted import may have sent it. The upload sets this.
+    pub is_repetition: bool,
     /// The keys of the lines without a version, and whether one of those is a patch.
     unconditional_keys: HashMap<u128, bool>,
     /// The size of `rows`, or of their lines where those are longer.

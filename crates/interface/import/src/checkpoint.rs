@@ -62,6 +62,8 @@ pub enum PartState {
     Sent,
     /// It was not applied, and its halves may have been. A single row stays rejected, since later rows may have applied.
     Split,
+    /// It may have been applied, and was too large to repeat. It stays rejected for the same reason.
+    Abandoned,
 }
 
 /// Returns whether the cluster may have forgotten an idempotency key that was first sent at `first_send_time`.

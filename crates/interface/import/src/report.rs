@@ -14,6 +14,7 @@ use serde_json::json;
 use super::batch::Batch;
 use super::checkpoint::{Checkpoint, Counts, PartState, has_key_expired};
 use super::source::Row;
+use super::upload::UNREPEATABLE_PART;
 
 /// How many rejections are also shown on the terminal.
 const SHOWN_REJECTIONS: u64 = 5;
@@ -131,7 +132,14 @@ impl Report {
                         counts.skipped += 1;
                         continue;
                     }
-                    Err(error) if batch.is_expired && error.code == ErrorCode::VersionConflict => {
+                    Err(error) if batch.is_repetition && error.message == UNREPEATABLE_PART => {
+                        counts.possibly_applied += 1;
+                        error.message
+                    }
+                    Err(error)
+                        if batch.is_repetition
+                            && matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound) =>
+                    {
                         counts.possibly_applied += 1;
                         let cause = describe_row_error(row, ClientError::Api(error))?;
                         format!("the interrupted import may have applied this row: {cause}")

@@ -25,7 +25,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const TARGET_BATCH_DURATION: Duration = Duration::from_secs(8);
 
 const EXPIRED_KEY: &str = "the idempotency key of the interrupted request has expired";
-const UNREPEATABLE_PART: &str = "the interrupted import may have applied this row, in a request that is now too large to \
+pub const UNREPEATABLE_PART: &str = "the interrupted import may have applied this row, in a request that is now too large to \
                                  repeat; check the document";
 
 type Outcomes = Vec<raftsearch_model::Result<WriteResult>>;
@@ -57,6 +57,7 @@ pub async fn upload_batches(
             concurrency = (if is_slow { concurrency - 1 } else { concurrency + 1 }).clamp(1, max_concurrency);
         }
         let origin = report.lock().begin_batch(&batch)?;
+        batch.is_repetition = origin.is_repetition || batch.is_expired;
         let lines = std::mem::take(&mut batch.body).into();
         let upload = write_lines(collection.clone(), lines, origin, report.clone(), max_body_bytes.clone());
         uploads.push_back(Upload { batch, task: tokio::spawn(upload) });
@@ -88,6 +89,12 @@ async fn write_lines(
         let key = format!("import-{import_id:x}-{first_row_index}-{}-{hash:x}", outcomes.len());
         let mut refusal = Error::new(ErrorCode::TooLarge, "the row was too large for the interrupted import");
         let earlier_state = report.lock().get_part_state(first_row_index, &key);
+        if earlier_state == Some(PartState::Abandoned) {
+            let error = Error::new(ErrorCode::TooLarge, UNREPEATABLE_PART);
+            outcomes.extend(memchr_iter(b'\n', &part).map(|_| Err(error.clone())));
+            previous_hash = hash;
+            continue;
+        }
         let may_fit = middle.is_none() || part.len() <= max_body_bytes.load(Ordering::Relaxed);
         if earlier_state.map_or(may_fit, |state| state == PartState::Sent) {
             report.lock().record_part(origin, &key, PartState::Sent)?;
@@ -105,9 +112,8 @@ async fn write_lines(
                 Err(ClientError::Api(error)) if error.code == ErrorCode::TooLarge => {
                     max_body_bytes.fetch_min(part.len() - 1, Ordering::Relaxed);
                     if earlier_state.is_some() {
-                        let error = Error::new(ErrorCode::TooLarge, UNREPEATABLE_PART);
-                        outcomes.extend(memchr_iter(b'\n', &part).map(|_| Err(error.clone())));
-                        previous_hash = hash;
+                        report.lock().record_part(origin, &key, PartState::Abandoned)?;
+                        parts.push(part);
                         continue;
                     }
                     refusal = error;

@@ -43,7 +43,15 @@ pub(crate) struct Openings {
     /// The expected memory of the replicas that are waiting or opening.
     pending_bytes: AtomicU64,
     admission_count: AtomicU64,
-    first_wait_time: OnceLock<Instant>,
+    /// When the process began to open its stored replicas.
+    start_time: OnceLock<Instant>,
+}
+
+impl Openings {
+    /// Begins the period in which a replica that does not fit fails the start of the node.
+    pub fn record_start(&self, now: Instant) {
+        self.start_time.get_or_init(|| now);
+    }
 }
 
 /// Counts a replica's expected memory until it is dropped.
@@ -160,7 +168,7 @@ pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &Stor
     }
     let max_bytes = MAX_SHARE_FACTOR * runtime.memory.get_share_bytes(MemoryUse::Memtables);
     let (mut admission_count, mut start) = (openings.admission_count.load(Relaxed), runtime.now());
-    let is_starting = start < *openings.first_wait_time.get_or_init(|| start) + ADMISSION_TIMEOUT;
+    let is_starting = openings.start_time.get().is_none_or(|&time| start < time + ADMISSION_TIMEOUT);
     let mut permit = OpeningPermit::new(shared, byte_count + (LOG_FACTOR - 1) * log_bytes);
     while !handle.is_closed() && runtime.now() < start + ADMISSION_TIMEOUT {
         if permit.try_admit(max_bytes) {

@@ -262,6 +262,14 @@ fn a_name_in_an_encoded_html_mail_that_is_pasted_into_html_makes_a_document_unde
 }
 
 #[test]
+fn a_name_in_an_encoded_reply_that_is_quoted_in_html_makes_a_document_undecided() {
+    for text in ["<pre>&gt; Mr M=C3=\n&gt; =BCller</pre>", "<p>&gt;&nbsp;Mr M=C3=<br>&gt;&nbsp;=BCller</p>"] {
+        let verdict = classify_document(&parse_selection("Müller").unwrap(), "1", text, json!({}));
+        assert_eq!(verdict, Verdict::Undecided, "{text}");
+    }
+}
+
+#[test]
 fn a_link_beside_binary_data_in_base64_makes_a_document_undecided() {
     let text = STANDARD.encode("\u{1}\u{2}https://shop.example/?email=jo.smith%40example.com\u{3}\u{4}");
     assert_eq!(classify_document(&parse_selection(ADDRESS).unwrap(), "1", &text, json!({})), Verdict::Undecided);

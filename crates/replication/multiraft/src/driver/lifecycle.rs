@@ -78,6 +78,7 @@ impl Driver {
         let shared = self.context.shared.clone();
         let inspect_files = move || check_state_files(&shared, &checkpoints).map(|()| list_names());
         let names = self.context.shared.runtime.run_blocking(Pool::Disk, inspect_files).await?;
+        self.context.shared.openings.record_start(self.context.shared.runtime.now());
         let [group_names, incoming_names] = names.context("cannot prepare the directories of the replicas")?;
         let parse_ids = |names: Vec<String>| names.into_iter().filter_map(|name| name.parse().ok().map(GroupId));
         // A partly received snapshot of a new replica is kept, so that its transfer resumes.

@@ -63,10 +63,11 @@ pub(super) fn has_decoding(text: &str, is_match: &mut dyn FnMut(&str) -> bool) -
             .is_some_and(|source| is_new_match(&source) || has_decoding_in_any_charset(&source, &mut is_new_match))
 }
 
-/// Returns the visible text of HTML that may show the source of an e-mail: it has an escaped tag, or a tag after the `=`
-/// that ends an encoded line.
+/// Returns the visible text of HTML that may show the source of an e-mail: it has an escaped tag, or a tag or an escaped
+/// quotation mark after the `=` that ends an encoded line.
 fn extract_pasted_source(text: &str) -> Option<Cow<'_, str>> {
-    let may_have_source = ["&lt;", "&#60;", "&#x3C;", "&#x3c;", "=<"].iter().any(|sign| text.contains(sign));
+    let may_have_source =
+        ["&lt;", "&#60;", "&#x3C;", "&#x3c;", "=<", "=\n&gt;", "=\r\n&gt;"].iter().any(|sign| text.contains(sign));
     may_have_source.then(|| list_readings(text).pop().filter(|reading| reading != text))?
 }
 
@@ -311,7 +312,7 @@ fn decode_mail(text: &str, charset: Charset) -> Option<String> {
             let line = rest.trim_start_matches(['\r', '\n']);
             // A reply quotes each line.
             let is_quoted = line.starts_with('>') && !ends_in_tag(&text.as_bytes()[..text.len() - rest.len()]);
-            Some(rest.len() - if is_quoted { line.trim_start_matches(['>', ' ']) } else { line }.len())
+            Some(rest.len() - if is_quoted { line.trim_start_matches(['>', ' ', '\u{a0}']) } else { line }.len())
         }
         b'?' => read_encoded_word(rest, bytes),
         _ => read_hexadecimal_byte(rest, bytes),
