@@ -86,6 +86,8 @@ def test_forms_have_their_usual_meaning(cluster):
         "text:*": "abcd",
         "status: open card": "ab",
         "Re: refund": "c",
+        "Re: refund, refund...refund": "c",
+        "Re: [refund]": "c",
         "created:2024-03": "c",
         "created:2025": "d",
         "id:(a OR e OR x)": "ae",
@@ -107,6 +109,25 @@ def test_forms_have_their_usual_meaning(cluster):
     assert find_ids(cluster, collection, "status:open card AND in at", prefix=True) == "ab"
 
 
+def test_numeric_bound_of_ids_is_applied(cluster):
+    collection = cluster.create_collection(shards=2)
+    lines = [{"id": id} for id in (3, 7, 10, "007", "-2", "5.5", "T-7", "12e4", "inf", 2**53 + 1)]
+    cluster.write_bulk(collection, [*lines, {"id": 9, "metadata": {"id": 1}}, {"id": 1, "metadata": {"id": 6}}])
+    cases = {
+        "id:>5": {"7", "10", "007", "5.5", "1", str(2**53 + 1)},
+        "id:(>=3 <=7)": {"3", "7", "007", "5.5", "1"},
+        "id:<2.5": {"-2", "9"},
+        "_id:<2": {"-2", "1"},
+        f"id:>{2**53}": {str(2**53 + 1)},
+        "NOT id:>5": {"3", "-2", "T-7", "12e4", "inf", "9"},
+    }
+    for _ in ("memtables", "segments"):
+        for text, expected_ids in cases.items():
+            hits = send_query(cluster, collection, text).require_success()["hits"]
+            assert {hit["id"] for hit in hits} == expected_ids, text
+        cluster.send_checked(1, "POST", f"{collection}/purge")
+
+
 def test_other_operators_are_refused(cluster):
     collection = load_tickets(cluster)
     operators = "priority>=3;priority > 3;status!=open;status=open;lost | stolen;lost|stolen;+status:open +card;card^2"
@@ -116,6 +137,8 @@ def test_other_operators_are_refused(cluster):
     others += ';card \u2013"atm fee";card \u2013(atm);card \u20134012;card&!atm;card \u200e-atm;balance:\u22125'
     others += ";status:NOT closed;status: NOT closed;status: -closed;balance:(0 TO 5);created:2024-01 TO 2024-03"
     others += ";balance: 0 TO 5;sku:(a TO c);status:NOT -closed"
+    others += ';name:("a" TO "m");NOT name:(a TO "m n");name: [a TO m];priority: 1..3;priority:1 .. 3'
+    others += ";status: open,pending;NOT status: 'on hold';priority:(1 \uff34\uff2f 3)"
     for text in f"{operators};{operators.translate(FULL_WIDTH)};{others}".split(";"):
         expect_invalid(send_query(cluster, collection, text), "quote")
     expect_invalid(send_query(cluster, collection, '"lost card”'), "not closed")
