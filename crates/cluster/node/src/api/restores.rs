@@ -78,7 +78,7 @@ impl Node {
         let (mut job_ids, mut generations, mut import_indexes) = (Vec::new(), Vec::new(), ImportIndexes::new());
         if let Ok(collection) = find_restored_collection(&snapshot.state, name) {
             job_ids = snapshot.state.list_writing_jobs(collection);
-            generations.extend((snapshot.state.version == FormatVersion::V4).then_some(collection.id));
+            generations.extend(may_lack_recorded_fence(&snapshot.state, collection).then_some(collection.id));
             if let Some(entry) = snapshot.find_by_id(collection.id).filter(|_| !job_ids.is_empty()) {
                 let indexes = context.member.coordinator.get_all_read_indexes(&entry.routes, context.deadline).await?;
                 import_indexes.insert(collection.id, indexes);
@@ -98,6 +98,12 @@ fn find_restored_collection<'a>(state: &'a ClusterState, name: &str) -> Result<&
     collection.ok_or_else(|| create_not_found_error(name))
 }
 
+/// Returns whether a job may have left `collection` at version 4, which records no fence. The version can rise before the retry
+/// of a request that has ended a job, but has not fenced it.
+fn may_lack_recorded_fence(state: &ClusterState, collection: &Collection) -> bool {
+    state.get_initial_version(collection) < FormatVersion::V5
+}
+
 fn select_supported_indexes(state: &ClusterState, indexes: ImportIndexes) -> ImportIndexes {
     if state.version >= FormatVersion::V5 { indexes } else { ImportIndexes::new() }
 }
@@ -111,11 +117,17 @@ impl Context<'_> {
     ) -> Result<()> {
         self.sync_catalog().await?;
         let (state, mut generations) = (self.member.catalog.get_state(), Vec::new());
-        for id in ids.iter().filter(|_| state.version < FormatVersion::V5) {
+        for id in ids {
             match state.get_restore_job(id) {
-                Ok(job) => generations.extend(job.targets.values().map(|target| target.generation)),
+                Ok(_) if state.version >= FormatVersion::V5 && self.find_request_result().is_none() => {}
+                Ok(job) if state.version < FormatVersion::V5 => {
+                    generations.extend(job.targets.values().map(|target| target.generation));
+                }
                 // An earlier attempt may have ended the job without the fence, and nothing records its collections.
-                Err(_) => generations.extend(state.collections.values().map(|collection| collection.id)),
+                _ => {
+                    let collections = state.collections.values().filter(|it| may_lack_recorded_fence(&state, it));
+                    generations.extend(collections.map(|collection| collection.id));
+                }
             }
         }
         self.commit_request(plan).await?;

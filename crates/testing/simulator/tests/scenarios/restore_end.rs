@@ -8,7 +8,7 @@ use raftsearch_model::{
     RestoreRequest, RestoreTargetRequest, Result, SearchRequest, Text, VersionExportRequest, WriteOptions,
     format_write_name,
 };
-use raftsearch_node::{Node, Tuning};
+use raftsearch_node::{Node, RequestScope, Tuning};
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{LinkConditions, Simulation};
@@ -320,4 +320,49 @@ fn cancelled_merge_is_listed_as_ending_until_its_shard_has_the_fence() {
         assert_eq!(result.unwrap_err().code, ErrorCode::NotFound);
         drop_collection(&member, NAME).await;
     });
+}
+
+/// Version 4 records no fence, so the first attempt leaves nothing that tells its retry of one.
+#[test]
+fn retry_after_the_version_rise_fences_a_merge_that_ended_before_it() {
+    for is_cancellation in [true, false] {
+        let create_cluster = |simulation| create_held_cluster(simulation, FormatVersion::V4);
+        run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
+            let member = harness.cluster.get_member(1);
+            call_node(&member, async |node| node.create_collection(NAME, create_settings(3)).await).await.unwrap();
+            harness.sleep_millis(2000).await;
+            let [leader, delayed, other] = list_roles(harness, NAME.to_owned()).await;
+            begin_job(&leader, JOB_ID, NAME, None).await;
+            limit_frames(harness, &delayed, [&leader, &other], Some(1400));
+            let end_job = async move |node: Node| {
+                let node = node.with_scope(RequestScope { request_id: Some([1; 16]), ..RequestScope::default() });
+                if is_cancellation { node.cancel_restore(JOB_ID).await } else { node.finish_restore(NAME).await }
+            };
+            let set_log_latency = |latency| {
+                harness
+                    .cluster
+                    .list_hosts()
+                    .iter()
+                    .for_each(|host| host.set_pool_latency(Pool::Log, latency..=latency));
+            };
+            let end_job_and_edit = async {
+                harness.sleep_millis(200).await;
+                // The client disconnects between the proposal of the job's end and its commit.
+                set_log_latency(Duration::from_millis(100));
+                assert!(leader.call(Duration::from_millis(50), end_job).await.is_none());
+                set_log_latency(Duration::ZERO);
+                harness.sleep_millis(500).await;
+                assert!(list_ending_flags(&leader).await.is_empty());
+                call_node(&leader, async |node| node.finish_upgrade().await).await.unwrap();
+                call_node(&leader, end_job).await.unwrap();
+                put_text(&leader, NAME.to_owned(), 0, "edited".to_owned()).await.unwrap();
+                limit_frames(harness, &delayed, [&leader, &other], None);
+            };
+            let (result, ()) = futures::join!(restore_document(&delayed, 0), end_job_and_edit);
+            let read = async |node: Node| node.get_document(NAME, create_key(0), TIMEOUT).await;
+            let text = call_node(&leader, read).await.unwrap().content.text;
+            assert!(text == Some(Text::Plain("edited".to_owned())), "the delayed write gave {result:?}");
+            drop_collection(&leader, NAME).await;
+        });
+    }
 }
