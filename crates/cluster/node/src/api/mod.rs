@@ -46,6 +46,7 @@ const OPTIONAL_SYNC_TIMEOUT: Duration = Duration::from_millis(500);
 const SWITCH_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const STARTUP_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const FENCE_BACKOFF: Duration = Duration::from_millis(5);
+const SYNC_BACKOFF: Duration = Duration::from_millis(20);
 const NO_METADATA_CAUSE: &str = "the node cannot reach a majority of the metadata group";
 const LATE_METADATA_CAUSE: &str = "the node has not received a timely answer of the metadata group";
 const NOT_JOINED_CAUSE: &str = "the node has not joined its cluster yet";
@@ -128,7 +129,7 @@ impl<'a> Context<'a> {
 
     /// Learns whether the cluster version has risen. It decides what a text condition matches, so no search may guess it.
     async fn confirm_cluster_version(&self) -> Result<()> {
-        let is_synced = self.member.join_catalog_sync(self.deadline).await;
+        let is_synced = self.retry_sync(|| self.member.join_catalog_sync(self.deadline)).await;
         is_synced
             .then_some(())
             .ok_or_else(|| self.describe_metadata_failure(" to learn whether the cluster version has risen"))
@@ -148,8 +149,21 @@ impl<'a> Context<'a> {
 
     /// Brings the catalog up to date, or fails.
     async fn sync_catalog(&self) -> Result<()> {
-        let is_synced = self.member.sync_catalog(self.deadline).await;
+        let is_synced = self.retry_sync(|| self.member.sync_catalog(self.deadline)).await;
         is_synced.then_some(()).ok_or_else(|| self.create_metadata_error())
+    }
+
+    /// Returns whether `sync` succeeds. It fails before the deadline only for lack of a majority, so it is repeated while this
+    /// node sees one, as it does if a peer has reconnected meanwhile.
+    async fn retry_sync<F: Future<Output = bool>>(&self, sync: impl Fn() -> F) -> bool {
+        let runtime = &self.member.runtime;
+        while !sync().await {
+            if runtime.now() >= self.deadline || !self.has_metadata_leader() {
+                return false;
+            }
+            runtime.clock.sleep_until(self.deadline.min(runtime.now() + SYNC_BACKOFF)).await;
+        }
+        true
     }
 
     /// Waits until a restart of this node would keep the catalog through `index`, because searches use its synonyms and
@@ -200,7 +214,7 @@ impl<'a> Context<'a> {
         let mut entry = match catalog.find_by_name(name) {
             Some(entry) => entry,
             None => {
-                if !Box::pin(self.member.join_catalog_sync(self.deadline)).await {
+                if !Box::pin(self.retry_sync(|| self.member.join_catalog_sync(self.deadline))).await {
                     return Err(self.create_metadata_error());
                 }
                 catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?
@@ -226,7 +240,7 @@ impl<'a> Context<'a> {
                 if !needs_later_version && Box::pin(self.is_confirmed_by_shard(&entry)).await {
                     return result;
                 }
-                if !self.member.sync_catalog(self.deadline).await {
+                if !self.retry_sync(|| self.member.sync_catalog(self.deadline)).await {
                     let refusal = result.err().map(|error| format!(" ({error})")).unwrap_or_default();
                     return Err(
                         self.describe_metadata_failure(&format!(" to confirm that the request is invalid{refusal}"))

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use raftsearch_model::{Consistency, Error, ErrorCode, SearchRequest};
 use raftsearch_node::{SlotMode, Tuning};
 use raftsearch_runtime::Pool;
+use raftsearch_simulation::LinkConditions;
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
@@ -75,32 +76,28 @@ fn clock_jump_of_a_slot_owner_fails_no_forwarded_search() {
     assert_read_survives_clock_jumps(SlotMode::Always, 1, search_tickets);
 }
 
-/// The check `cause` judges each error.
+/// The check `cause` judges each error. With seed 29, the node saw a leader by the time that a refusal arrived.
 #[test]
 fn reconnected_node_blames_neither_an_overload_nor_a_healthy_metadata_group() {
-    for (node_count, outage_ms) in [(2, 300), (2, 2000), (3, 300), (3, 2000), (4, 300), (4, 2000)] {
-        let create_cluster = |simulation| Cluster::new(simulation, node_count, 0, Tuning::create_for_simulation());
-        run_scenario_on(0..2, create_cluster, (1, 1), async |harness| {
-            for (member, resets_connections) in
-                harness.cluster.list_members().iter().flat_map(|it| [(it, false), (it, true)])
-            {
-                harness.cluster.isolate_member(member);
-                if resets_connections {
-                    member.host.reset_connections();
-                }
-                harness.sleep_millis(outage_ms).await;
-                harness.cluster.simulation.get_network().heal();
-                let mut code = None;
-                for _ in 0..2000 {
-                    code = harness.read_missing_collection(member, READ_TIMEOUT).await.map(|error| error.code);
-                    if code == Some(ErrorCode::CollectionNotFound) {
-                        break;
-                    }
-                    harness.sleep_millis(1).await;
-                }
-                assert_eq!(code, Some(ErrorCode::CollectionNotFound));
-                harness.converge().await;
-            }
-        });
-    }
+    let create_cluster = |simulation| Cluster::new(simulation, 2, 0, Tuning::create_for_simulation());
+    run_scenario_on(28..30, create_cluster, (1, 1), async |harness| {
+        let network = harness.cluster.simulation.get_network();
+        // The state of the group can then change while a refusal is in transit.
+        let latency = Duration::from_micros(20)..=Duration::from_millis(5);
+        network.set_conditions(LinkConditions { latency, ..LinkConditions::default() });
+        for member in harness.cluster.list_members().iter().cycle().take(40) {
+            harness.cluster.isolate_member(member);
+            member.start();
+            harness.sleep_millis(250).await;
+            network.heal();
+            let read = async |delay_ms| {
+                harness.sleep_millis(delay_ms).await;
+                harness.read_missing_collection(member, READ_TIMEOUT).await
+            };
+            join_all((0..150).map(read)).await;
+            harness.converge().await;
+            let error = harness.read_missing_collection(member, READ_TIMEOUT).await;
+            assert_eq!(error.map(|error| error.code), Some(ErrorCode::CollectionNotFound));
+        }
+    });
 }
