@@ -57,9 +57,10 @@ impl Cluster {
         let is_running = |member: &SimulatedNode| self.find_replica(member.id, GroupId::METADATA).is_some();
         let now = self.simulation.get_elapsed();
         for member in self.list_members().iter().filter(|member| is_running(member)) {
-            member.last_running_time.set(now);
+            // A node that has been stopped may have had a new group from the first call that missed the node.
+            let first_time = now.min(member.last_running_time.replace(now) + POLL_INTERVAL);
             for replica in self.list_replicas(member) {
-                self.first_group_times.borrow_mut().entry(replica.get_group()).or_insert(now);
+                self.first_group_times.borrow_mut().entry(replica.get_group()).or_insert(first_time);
             }
         }
         // A node that is stopped, starts or shuts down has no open replicas, and an empty child has no files. So such a node

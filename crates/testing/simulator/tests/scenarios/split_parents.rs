@@ -396,3 +396,29 @@ fn parents_of_version_4_are_deleted_and_no_recovery_needs_them() {
         harness.lose_other_nodes(&[host.clone(), stale.clone()], recover).await;
     });
 }
+
+/// The check `parent` first sees the deletion after the restart, when the other nodes have no file of the empty children.
+#[test]
+fn power_loss_just_after_the_deletion_of_a_parent_loses_no_child() {
+    run_scenario(0..16, (1, 3), async |harness| {
+        let members = harness.cluster.list_members();
+        let restart_first_node = async {
+            while harness.has_replica(&members[0], PARENT) {
+                harness.sleep_millis(1).await;
+            }
+            // The deletion becomes durable.
+            harness.sleep_millis(3).await;
+            members.iter().for_each(|member| member.host.cut_power());
+            harness.cluster.keep_stopped(&members[0], harness.sleep_millis(1000)).await;
+            harness.sleep_millis(5000).await;
+        };
+        let stop_others = async {
+            while members[1].host.is_running() {
+                harness.sleep_millis(1).await;
+            }
+            let outage = harness.cluster.keep_stopped(&members[2], harness.sleep_millis(5000));
+            harness.cluster.keep_stopped(&members[1], outage).await;
+        };
+        futures::join!(harness.split_shard(0, TIMEOUT), restart_first_node, stop_others).0.unwrap();
+    });
+}
