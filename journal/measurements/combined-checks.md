@@ -1,6 +1,6 @@
 # Combined features in the simulator, and what the checks catch
 
-All runs used a development build on six cores of a shared machine. A model wrote the checks and traced the failures.
+The runs through ec99bfbb used a development build on six cores of a shared machine, and the later ones the profile `simulation` on seven, where a seed took about 2 s of one core. A model wrote the checks and traced the failures.
 
 ## New seeds of `--combine`
 
@@ -12,6 +12,9 @@ All runs used a development build on six cores of a shared machine. A model wrot
 | 1506b28e | 1,000 from 5000000, and a part of the next 1,000 | 1 |
 | 30a38f2a | 5,000 from 6000000 | 3 |
 | ec99bfbb | 300 from 7000000 | None |
+| b514f24d | From 8000000, stopped after 23 minutes of CPU time, without a count | None |
+| 42b2d971 | 4,250 from 8010000 | 2 |
+| 2da33e03 | 3,250 from 8020000. The time ended before the 5,000th | None |
 
 | Seed | Cause | Change |
 |---|---|---|
@@ -21,9 +24,20 @@ All runs used a development build on six cores of a shared machine. A model wrot
 | 3001616 | Check: a node that shuts down applies the metadata, but keeps its routes, and so named a parent | `cause` skips that rule for a node that is not ready |
 | 4000023, 4000053, 4000063, 4000614 | Check: `parent` took a stopped node without files of a child for one without the child, but an empty child has no files | A node counts unless it stopped before any node had the child |
 | 5000636 | Check: every node that knew of a split lost its disk, so the history lacked the children | The simulator keeps the metadata from before each loss |
-| 6001522, 6003482, 6004545 | `cause`: a read got `overloaded` long before its deadline. In each, the monotonic clock of another node jumped during the 1 to 12 ms of the request, so the deadline probably passed on the node that served it. No log names that node | **None; they still fail** at 30a38f2a. The check excuses only a jump on the node that the client asked |
+| 6001522, 6003482, 6004545 | `cause`: a read got `overloaded` long before its deadline. In each, the monotonic clock of another node jumped during the 1 to 12 ms of the request, so the deadline probably passed on the node that served it. No log names that node | These seeds pass at b514f24d without a fix. Scenarios showed [three such failures of the product](../bugs/clock-jump-is-reported-as-overload.md), which are fixed |
+| 8011173 | Check: both nodes lost power 20 ms after the children's elections, before the next poll of `parent`. It dated the empty children to the restart of one node, and took the other for one without them | A group dates from the first poll that missed the node. `power_loss_just_after_the_deletion_of_a_parent_loses_no_child` has that case |
+| 8012999 | Product: [the retry of a merge's end fenced no write after the version rise](../bugs/retry-after-version-rise-fences-no-write.md) | Fixed |
 
 The 5,000 seeds from 3001000 had 8,381 automatic splits, 280,514 deferred builds, and 652,269 searches of a segment by its 2-bit codes. CI asserts that its 120 combined seeds reach each of those.
+
+## New seeds of the small-disk scenarios
+
+These are the 14 scenarios of `full_disks.rs` without `overwrites` in their names, with `SCENARIO_SEEDS`. One seed of all takes about 17 s of one core, and the time ended long before the intended 500.
+
+| Build | Seeds of each scenario | Failures |
+|---|---|---|
+| b514f24d | 50 to 60 from 6010 | None |
+| b8930cc6 | 80 to 90 from 7010 | None |
 
 ## Reverted fixes
 
@@ -61,4 +75,4 @@ And a write that is held on its way to a parent never reaches a child, because i
 - `availability` sums a bulk request's bytes over all shards, with 64 more for each line, although a full disk refuses only 4 KiB for one shard. It accepts that refusal during any fault of a node whose disk has been full in the run.
 - `parent` skips the parents of a generation that a reindex has replaced, which nodes may delete at once.
 - Random faults do not reach the rewrite of segments of version 3, or boolean queries.
-- Seed 71100021 of `--split --reindex --chunks --upgrade --routing tenant` failed `cause` on another branch: a node that had just reconnected blamed the metadata group. It passes at 30a38f2a, and was not traced.
+- Seed 71100021 of `--split --reindex --chunks --upgrade --routing tenant` failed `cause` on another branch: a node that had just reconnected blamed the metadata group. It passes at 30a38f2a and b514f24d. A scenario found [a likely cause](../bugs/reconnected-node-reports-overload.md), which is fixed.
