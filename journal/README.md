@@ -548,6 +548,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [From a read-only location, `restore --merge` continued with another backup](bugs/read-only-restore-continues-with-other-backup.md)
 - [From a read-only location, `restore --merge` skipped its unfinished collection](bugs/read-only-restore-skips-omitted-collection.md)
 - [An emptied node was ready without its replicas](bugs/ready-before-replicas-after-recovery.md)
+- [A node that had just reconnected refused a request as `overloaded`](bugs/reconnected-node-reports-overload.md)
 - [A node that regained its majority answered 429](bugs/reconnection-counts-as-overload.md)
 - [A shard that was recovered on a draining node kept one voter](bugs/recovered-shard-keeps-one-voter.md)
 - [A shard that `recover` keeps on a removed node stays there](bugs/recovered-shard-stays-on-removed-node.md)
@@ -657,6 +658,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
 - [After a forced recovery, a retry through a moved alias applies twice (open)](bugs/retry-after-recovery-behind-alias.md)
 - [A retry applied again after a forced recovery of a replaced shard](bugs/retry-after-recovery-of-replaced-shard.md)
+- [A merge's end that was retried across the rise to version 5 fenced no write](bugs/retry-after-version-rise-fences-no-write.md)
 - [A keyed retry writes purged text to the log again](bugs/retry-logs-purged-text.md)
 - [Does the simulator fail without the fixes?](bugs/reverted-fixes.md)
 - [Revocations waited for lost nodes, and not for removed nodes that still ran](bugs/revocation-and-lost-nodes.md)

@@ -43,4 +43,3 @@ The [keyword score just after the version rise](late-finds-in-deletions-and-upgr
 |---|---|---|
 | 97100088 of `--split --upgrade`, at `688f87be` | The checker lacked a split that was pending when the cluster stopped | A gap of the checker, by reading |
 | 97100135 of `--split --upgrade`, at `688f87be` | A revocation waited for lost nodes | Fixed from version 5 on, by reading |
-| 71100021 of `--split --reindex --chunks --upgrade --routing tenant`, on another branch | A node that had just reconnected blamed the metadata group | [Not reproduced](../measurements/combined-checks.md) |
