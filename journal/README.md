@@ -117,6 +117,7 @@ Runs of the whole system. The current figures are in the manual.
 - [The cost of version 5's fixes](measurements/cost-of-version-5.md)
 - [Measuring failures on one machine](measurements/failure-scenarios.md)
 - [The checks after the last fixes of format version 4](measurements/final-checks-of-version-4.md)
+- [Final checks of version 5](measurements/final-checks-of-version-5.md)
 - [The checks after the last fixes of format version 3](measurements/final-checks.md)
 - [The index against its roofline at commit `57745fe`](measurements/index-measurements.md)
 - [The main job of version 4](measurements/main-job-of-version-4.md)
@@ -361,6 +362,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A half-open connection blocked its own replacement](bugs/half-open-lane-blocks-reconnection.md)
 - [After a transient read error, `recover` advised giving up an intact replica](bugs/halted-replica-never-reopens.md)
 - [Joining nodes' handshakes timed out again and again](bugs/handshakes-collapse-under-load.md)
+- [Beside a full follower, the health blames a restart that never happened (open)](bugs/health-blames-restart-beside-full-follower.md)
 - [Health and `safe_to_stop` counted a replica that stored nothing](bugs/health-counts-replica-that-stores-nothing.md)
 - [The health names the parents of splits](bugs/health-names-split-parents.md)
 - [Some reasons of the health had no metric and no alert](bugs/health-reasons-without-alerts.md)

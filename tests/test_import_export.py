@@ -283,6 +283,20 @@ def test_rows_that_an_expired_batch_may_have_applied_do_not_stop_the_import(impo
     assert not (importer.directory / "checkpoint").exists()
 
 
+def test_batch_stays_expired_after_it_has_got_new_keys(importer):
+    options = ("--checkpoint", "checkpoint", "--batch-size", 2)
+    importer.write_rows(
+        {"id": 1, "text": "earlier"}, {"id": 2, "text": "interrupt"}, {"id": 1, "text": "last", "external_version": 2}
+    )
+    assert importer.run_import(*options).returncode == 1
+    importer.set_send_time(0, int(time.time()) - 3600)
+    importer.held_request = None
+    assert "resumes it" in importer.run_import(*options).stderr
+    assert json.loads((importer.directory / "checkpoint").read_text())["resent_batches"] == [0]
+    assert "could undo a later row" in importer.run_import(*options).stderr
+    assert importer.read_texts() == ["last", "interrupt"]
+
+
 def test_last_duplicate_wins_without_overwriting(importer):
     importer.write_rows(*({"id": index % 2, "text": str(index)} for index in range(5)))
     assert importer.run_import("--no-overwrite", "--batch-size", 1).stdout.startswith("2 rows imported, 3 skipped")

@@ -23,3 +23,4 @@ Now an exclusion of at least three letters and digits also counts if those are c
 So `-apart` also leaves a document undecided whose metadata has `a part`.
 
 **Failed attempt.** The first form analyzed a second spelling of each value, with every run of its words joined. A fourth tester found that `-"2fa reset"` then deleted the tag `2faReset`, that `-2023` matched the time `20:23:12`, and that deletions took 3.6 times the CPU time.
+The final form took 1.07 s for its 5,000 tickets, against 0.97 s before either, in one run each.

@@ -23,3 +23,6 @@ The test later failed once, because of [an entry that only the leader had](unsto
 space back elected no leader after the 28th restart: `known_issue_elections_continue_on_disks_that_stay_full`. A larger reserve only moves that point.
 Votes could be overwritten in place, but a leader serves nothing before it has appended an entry. So the WAL would have to reuse its space without
 a checkpoint or a new segment, which its format does not allow. That was not tried.
+
+**The test shows this too, now and then.** It failed in a run of CI, and then in 5 of about 530 repetitions on overloaded cores, with and without the latest fixes. In the three traced failures, two or three nodes had no reserve left after the
+third restart, and in two of them a node had lost all of it in one step. The test is unchanged, and now an expected failure that may pass. The tests of `multiraft` in `full_disks.rs` still check elections on full disks deterministically.

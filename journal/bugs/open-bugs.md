@@ -6,7 +6,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 
 | Bug | Expected failure |
 |---|---|
-| The last 64 KiB of full disks | `known_issue_elections_continue_on_disks_that_stay_full` |
+| The last 64 KiB of full disks | `known_issue_elections_continue_on_disks_that_stay_full`, and as a race `test_shard_elects_a_leader_while_every_disk_is_full` |
 | An entry that a full follower cannot store | `known_issue_a_restart_before_the_withdrawal_blocks_no_read`, `known_issue_a_transfer_before_the_withdrawal_blocks_no_read` and `known_issue_a_hung_follower_does_not_prevent_a_withdrawal` |
 | An election beside a newer, uncommitted log | `known_issue_a_restarted_majority_does_not_wait_for_an_uncommitted_write` |
 | Revocations after drained nodes have exited | `known_issue_revocation_needs_no_drained_node_that_has_exited_while_a_member_was_down` |

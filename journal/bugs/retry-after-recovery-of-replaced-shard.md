@@ -23,7 +23,7 @@ A replica that had applied the final freeze has all keys, but is refused too, be
 
 **What remains,** by reading. A recovery whose metadata has missed the switch does not know that the shard was replaced, and records nothing. Neither does one below cluster version 5.
 
-**What its tester found (open).** A model that wrote none of the fix saw nothing apply twice, but more refusals than are needed. `restore --merge` waits without a message until the old shards are deleted, although its keys are newer than the recovery.
+**What its tester found (open).** A model that wrote none of the fix saw nothing apply twice, but more refusals than are needed. `restore --merge` waits without a message and fails after 120 s, although its keys are newer than the recovery.
 And the retry of a write from after the switch gets the 503, although its new shard has the result. Both need a change of the lookups between the generations, and were found too late to test one. The fix stays, because a refusal is less harmful
 than a write that applies twice. The error no longer advises a retry to omit its key. `test_retry_from_after_a_switch_gets_its_result_although_an_old_shard_was_lost` is an expected failure.
 

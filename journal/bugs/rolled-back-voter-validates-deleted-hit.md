@@ -30,3 +30,7 @@ The finder's script returned the document in 0 of 8 attempts, and in 0 of 4 with
 
 Where that majority can elect no leader, because it waits for a voter with a newer log or cannot store a vote, such searches now fail as reads by id do. So do they while the restarted replica cannot store any entry
 of the new leader's term. Those cases were not measured.
+
+**What its tester found (open).** A model that wrote none of the fix got no deleted hit from rollbacks and bit flips, but measured that last cost. A follower with a full disk lags, and restarts after a change of the leader, as in a rolling restart. It then abstains for as long as it is full.
+When another node dies, all default searches fail, which worked before; reads by id and writes failed then too. A leader could vouch for a lagging log, but that changes the protocol, and was found too late to test. The fix stays, because a deleted document that reappears is worse.
+`test_searches_continue_after_the_restart_of_a_full_follower` is an expected failure.

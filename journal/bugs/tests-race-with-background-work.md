@@ -18,3 +18,11 @@
 `test_unreleased_parent_leaves_memory_for_other_collections` could not write for 10 s, and the next attempt succeeded. Their limits are what they test.
 
 **Cost.** None.
+
+## Later failures and verdicts
+
+`test_node_that_missed_a_split_completes_the_majorities_on_a_small_disk` failed in a run of CI, and in 7 of 16 repetitions with release builds. Its set-up waited for the parent's files to disappear, but an idle child writes no checkpoint just to remove the last one.
+After 15 s it now sends a purge, and accepts one remaining file. Only its author has checked that change.
+
+A model that wrote none of these tests calls three of them weaker now: the repeated deletion, which would accept very slow progress; the long log, slightly; and [the console's total](console-test-compares-changing-sizes.md), which leaves the server's sum to another test.
+A change of the importer had also left `resent_batches` without a test, which `test_batch_stays_expired_after_it_has_got_new_keys` now is.

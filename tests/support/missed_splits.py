@@ -4,9 +4,9 @@ import contextlib
 import os
 
 from support.cluster import Cluster
-from support.disks import MemoryVolume
+from support.disks import MemoryVolume, read_file_statuses
 from support.shard_operations import purge_collection, send_split
-from support.system import wait_until
+from support.system import poll_until, wait_until
 
 
 @contextlib.contextmanager
@@ -26,8 +26,15 @@ def run_cluster_after_missed_split(disk_mib, awaits_rewrites):
         cluster.stop_node(3)
         wait_until(lambda: send_split(cluster, collection).status == 200)
         wait_until(lambda: not (groups / "1").exists())
-        if awaits_rewrites:
-            wait_until(lambda: parent_files.isdisjoint(path.name for path in groups.glob("*/*.segment")), 60)
+
+        def count_parent_files():
+            return len(parent_files & {path.name for path in read_file_statuses(groups, "*/*.segment")})
+
+        if awaits_rewrites and not poll_until(lambda: count_parent_files() == 0, 15):
+            # An idle child writes no checkpoint just to remove its last replaced file. A purge does, although it fails
+            # without node 3. A file with the documents of only one child may stay.
+            cluster.send(1, "POST", f"{collection}/purge?timeout_ms=5000")
+            wait_until(lambda: count_parent_files() <= 1)
         cluster.stop_node(1)
         cluster.start_node(3)
         wait_until(lambda: cluster.send(2, "GET", "/v1/aliases").status == 200)

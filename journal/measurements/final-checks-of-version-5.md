@@ -1,0 +1,2 @@
+# Final checks of version 5
+
