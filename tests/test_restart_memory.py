@@ -8,6 +8,8 @@ import signal
 import string
 import time
 
+import pytest
+
 from support.cluster import Cluster
 from support.disks import MemoryVolume, attach_strace
 from support.patches import LARGE_NOTE, PATCH_COUNT, stop_with_large_state_file
@@ -114,7 +116,8 @@ def test_replicas_from_snapshots_open_within_the_memory_limit():
         assert cluster.read_memory_mib(3, "VmHWM") < 256
 
 
-def test_node_that_serves_does_not_exit_if_it_loses_its_peers_while_snapshots_wait_for_memory():
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_node_that_serves_does_not_exit_if_it_loses_its_peers_while_snapshots_wait_for_memory(is_restarted):
     generator, environment = random.Random(1), {"RAFTSEARCH_MEMORY_LIMIT": "16GiB"}
     with Cluster(environment=environment) as cluster:
         cluster.environments[3] = {"RAFTSEARCH_MEMORY_LIMIT": "256MiB"}
@@ -128,8 +131,13 @@ def test_node_that_serves_does_not_exit_if_it_loses_its_peers_while_snapshots_wa
             ids = range(start, start + 200)
             cluster.write_bulk(collection, [{"id": id, "text": generator.randbytes(6000).hex(" ", 4)} for id in ids])
         split_all_shards(cluster, collection, 24)
-        time.sleep(max(0, end_of_start - time.monotonic()))
-        cluster.signal_node(3, signal.SIGCONT)
+        if is_restarted:
+            cluster.stop_node(3)
+            cluster.start_node(3)
+            wait_until(lambda: cluster.send(3, "GET", "/metrics").status == 200)
+        else:
+            time.sleep(max(0, end_of_start - time.monotonic()))
+            cluster.signal_node(3, signal.SIGCONT)
         wait_until(lambda: cluster.read_metric(3, "raftsearch_raft_snapshots_installed_total") >= 20, 120)
         for node in (1, 2):
             cluster.stop_node(node)

@@ -120,12 +120,15 @@ fn compute_limit_mib(required_bytes: u64) -> u64 {
     (required_bytes / 3 * 4 + MIN_OTHER_BYTES) >> 20
 }
 
-/// Returns the length of the checkpoint file `name`, or 0 if it is damaged, which opening reports. It blocks.
-fn read_file_length(shared: &Shared, group: GroupId, name: &str) -> u64 {
+/// Returns the length of the checkpoint file `name`, or 0 if it is damaged, which opening reports, and whether it belongs
+/// to a snapshot that has not been opened yet. It blocks.
+fn inspect_file(shared: &Shared, group: GroupId, name: &str) -> (u64, bool) {
     let (disk, path) = (&shared.runtime.disk, shared.get_group_directory(group).join(name));
     // The files of a snapshot are moved only when their replica opens.
-    let file = disk.open_file(&path).or_else(|_| disk.open_file(&shared.get_incoming_directory(group).join(name)));
-    file.and_then(|file| file.get_length()).unwrap_or(0)
+    let stored_file = disk.open_file(&path);
+    let is_incoming = stored_file.is_err();
+    let file = stored_file.or_else(|_| disk.open_file(&shared.get_incoming_directory(group).join(name)));
+    (file.and_then(|file| file.get_length()).unwrap_or(0), is_incoming)
 }
 
 /// Fails the start of a node if one of its `checkpoints` cannot be loaded within the memory limit even alone. A lower bound
@@ -137,7 +140,7 @@ pub(crate) fn check_state_files(
     let mut max_state_bytes = 0;
     for (group, checkpoint) in checkpoints {
         for name in checkpoint.get_files().iter().filter(|name| shared.factory.is_loaded_file(name)) {
-            max_state_bytes = max_state_bytes.max(read_file_length(shared, *group, name));
+            max_state_bytes = max_state_bytes.max(inspect_file(shared, *group, name).0);
         }
     }
     let limit_bytes = shared.runtime.memory.get_limit_bytes();
@@ -157,11 +160,12 @@ pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &Stor
     let (shared, group) = (&handle.shared, handle.get_group());
     let (runtime, openings) = (&shared.runtime, &shared.openings);
     let log_bytes = handle.tail_bytes.load(Relaxed).min(MAX_LOG_BYTES);
-    let mut byte_count = log_bytes;
+    let (mut byte_count, mut is_received) = (log_bytes, false);
     for name in checkpoint.get_files().iter().filter(|name| shared.factory.is_loaded_file(name)) {
         let (shared, name) = (shared.clone(), name.clone());
-        let read_length = move || read_file_length(&shared, group, &name);
-        byte_count += STATE_FACTOR * runtime.run_blocking(Pool::Disk, read_length).await;
+        let (length, is_incoming) = runtime.run_blocking(Pool::Disk, move || inspect_file(&shared, group, &name)).await;
+        byte_count += STATE_FACTOR * length;
+        is_received |= is_incoming;
     }
     if group == GroupId::METADATA || byte_count < MIN_WAITING_BYTES {
         return None;
@@ -182,7 +186,7 @@ pub(crate) async fn wait_for_admission(handle: &ReplicaHandle, checkpoint: &Stor
         }
     }
     // A later replica comes alone, from a snapshot or a split, and is no reason to stop a node that serves.
-    if is_starting {
+    if is_starting && !is_received {
         permit.admit_or_stop(handle).await;
     }
     Some(permit)

@@ -184,6 +184,8 @@ fn an_exclusion_matches_consecutive_words_of_a_key_or_tag_in_any_spelling() {
         ("2fa", json!({"has2FA": true})),
         ("hold", json!({"tags": ["GDPRHold"]})),
         ("vip", json!({"tags": ["VIPCustomer"]})),
+        ("HR", json!({"tags": ["HRHold"]})),
+        ("P1", json!({"tags": ["P1Incident"]})),
         ("hold", json!({"tags": tags})),
         ("hold", json!({"tags": format!("{}legalHold", "customer\n".repeat(100))})),
         ("\"2fa reset\"", json!({"tags": ["2faReset"]})),

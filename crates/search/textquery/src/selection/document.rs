@@ -52,7 +52,12 @@ impl<'a> StoredDocument<'a> {
     pub(super) fn has_sparing_metadata(&self, is_match: &mut dyn FnMut(&str, &str) -> bool) -> bool {
         self.has_metadata_text(has_set_value, &mut |key, text| {
             let has_camel_case = || {
-                text.chars().zip(text.chars().skip(1)).any(|(left, right)| left.is_lowercase() && right.is_uppercase())
+                let pairs = text.chars().zip(text.chars().skip(1));
+                // As in `legalHold`, or in `HRHold` and `P1Incident`.
+                pairs.clone().any(|(left, right)| left.is_lowercase() && right.is_uppercase())
+                    || text.chars().zip(pairs.skip(1)).any(|(previous, (first, second))| {
+                        previous.is_alphanumeric() && first.is_uppercase() && second.is_lowercase()
+                    })
             };
             is_match(key, text)
                 || text.len() <= MAX_FIELD_NAME_BYTES && has_camel_case() && is_match(key, &text.to_title_case())
