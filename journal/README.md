@@ -141,6 +141,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Changes of different aliases starved each other](bugs/alias-changes-starve.md)
 - [A retry through a moved alias applied again after a split](bugs/alias-retry-misses-split.md)
 - [A session on an alias forgot a write that a rollback had lost](bugs/alias-session-forgets-lost-write.md)
+- [Beside two hung disks, a write through an alias is not refused at once (open)](bugs/alias-write-waits-beside-hung-disks.md)
 - [Terms depended on letter case and on neighboring text](bugs/analyzer-depends-on-case-and-context.md)
 - [Analyzer version 3 lost matches of version 2](bugs/analyzer-version-3-loses-matches.md)
 - [A node answered from metadata that it could not synchronize](bugs/answers-from-outdated-metadata.md)
@@ -549,6 +550,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A read of a removed replica reports damage](bugs/read-of-removed-replica-reports-damage.md)
 - [From a read-only location, `restore --merge` continued with another backup](bugs/read-only-restore-continues-with-other-backup.md)
 - [From a read-only location, `restore --merge` skipped its unfinished collection](bugs/read-only-restore-skips-omitted-collection.md)
+- ["Getting started" failed after the README's example](bugs/readme-conflicts-with-getting-started.md)
 - [An emptied node was ready without its replicas](bugs/ready-before-replicas-after-recovery.md)
 - [A node that had just reconnected refused a request as `overloaded`](bugs/reconnected-node-reports-overload.md)
 - [A node that regained its majority answered 429](bugs/reconnection-counts-as-overload.md)
@@ -802,6 +804,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Cursors, retries and wide integers changed their meaning in the upgrade from 0.1.0 (partly open)](bugs/values-change-meaning-in-upgrade.md)
 - [A repeated write conflicts if its vector lies between two 32-bit floats (open)](bugs/vector-encodings-round-differently.md)
 - [Digests and the scrub missed damage that a restart would meet](bugs/verification-skips-checkpoint-files.md)
+- [`verify --reindex` can report no progress because of its own reindexes (open)](bugs/verify-starves-its-own-purge.md)
 - [A cluster at version 3 keeps six losses and leaks](bugs/version-3-keeps-losses.md)
 - [A memtable's vocabulary never finished](bugs/vocabulary-build-restarts.md)
 - [A restore that stopped between collections can continue with a newer backup](bugs/whole-restore-record-is-lost.md)

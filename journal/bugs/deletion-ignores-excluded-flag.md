@@ -24,3 +24,5 @@ So `-apart` also leaves a document undecided whose metadata has `a part`.
 
 **Failed attempt.** The first form analyzed a second spelling of each value, with every run of its words joined. A fourth tester found that `-"2fa reset"` then deleted the tag `2faReset`, that `-2023` matched the time `20:23:12`, and that deletions took 3.6 times the CPU time.
 The final form took 1.07 s for its 5,000 tickets, against 0.97 s before either, in one run each.
+
+**What a fifth tester found.** That form again deleted the tag `HRHold` under `-HR`, which is too short for it. A value whose first word is an acronym is now split like other camel case. No tester has tried that change.

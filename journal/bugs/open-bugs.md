@@ -29,6 +29,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | Single writes that outpace a reindex; a reindex of millions of tenants | Wrote the fixes around them | They were found by reading, and take a large load |
 | Late metadata after the drain of an only replica; linearizable searches beside a distant node; most gaps below cluster version 5 | Wrote or tested the fixes around them | None was written |
 | The CPU time of a deletion in e-mails | Tested the fix around it | None was written |
+| A late refusal through an alias; a purge that `verify` starves | Ran the final checks | They were found last, and none was written |
 | 311 MiB at a limit of 256 MiB | Wrote the fixes of the memory limit | It takes a load of four minutes |
 | A slow reindex of large documents | Tested the pacing of reindexes | It takes a saturated machine |
 | A slow search in one field | Tested daily use | It takes about a million documents |
@@ -43,3 +44,4 @@ The [keyword score just after the version rise](late-finds-in-deletions-and-upgr
 |---|---|---|
 | 97100088 of `--split --upgrade`, at `688f87be` | The checker lacked a split that was pending when the cluster stopped | A gap of the checker, by reading |
 | 97100135 of `--split --upgrade`, at `688f87be` | A revocation waited for lost nodes | Fixed from version 5 on, by reading |
+| 9501995 of `--combine`, at `e60a40ca` | `progress`: a revocation did not end while three of six nodes were lost and not yet drained | By reading, a gap of the simulator, since a revocation needs a majority of all nodes. It still fails |

@@ -14,3 +14,5 @@
 
 **What its tester found.** The fix let a node that served exit, if it lost its peers while snapshots waited for memory. The 30 s in which that fails a start were counted from the first waiting replica, and are now counted from the start.
 `test_node_that_serves_does_not_exit_if_it_loses_its_peers_while_snapshots_wait_for_memory` failed before. Such a node opens those replicas after 30 s, and can then exceed its limit, as before the fix.
+
+A further tester got the same exit within 30 s of a restart. A replica from a snapshot now never fails a start. The test's second case failed before. No tester has tried that change.

@@ -70,3 +70,20 @@ At 8,000 searches/s, the medians of the four latencies are 6% to 15% higher but 
 | CPU µs per single write | 147.6; 142.8; 140.3 | 152.6; 154.1; 160.8 | +8% |
 
 In every row, all three new runs are worse than all three old ones. The cause was not traced. In the untimed warm-up pair, the new build was the faster one.
+
+## After the last fixes
+
+`a6cce6b9` and `e60a40ca` alternated in the same way. No run had a failed request, an election or a wrong answer.
+
+| Measure | `a6cce6b9` | `e60a40ca` | Change of the median |
+|---|---|---|---|
+| Loaded documents/s | 127,338; 133,696; 130,828 | 119,265; 127,108; 125,082 | −4% |
+| 8,000 searches/s: CPU µs per search, with its writes | 436.9; 419.5; 423.9 | 421.3; 430.8; 420.2 | −1% |
+| Search p50, ms | 2.01; 1.64; 1.75 | 1.70; 1.84; 1.64 | −3% |
+| Search p99, ms | 6.43; 5.47; 5.95 | 5.60; 5.95; 5.31 | −6% |
+| Write p50, ms | 3.60; 3.13; 3.29 | 3.21; 3.42; 3.18 | −2% |
+| Write p99, ms | 9.34; 8.00; 8.64 | 7.93; 8.57; 8.00 | −7% |
+| Single writes/s | 38,122; 38,699; 38,905 | 37,717; 38,130; 38,130 | −1% |
+| CPU µs per single write | 145.9; 143.5; 143.1 | 149.6; 144.1; 151.0 | +4% |
+
+Only the ranges of the loads do not overlap. No change since the previous comparison aimed at speed, so its slower searches may have been noise. Over the last two comparisons, loads are 4% slower, and single writes take 4% to 8% more CPU time.

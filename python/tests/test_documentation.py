@@ -53,6 +53,8 @@ def test_readme_requests_succeed(private_cluster: LocalCluster, tmp_path: Path) 
     requests = block[block.index("\ncurl ") :].replace("curl ", "curl --fail-with-body ")
     script = re.sub(r"localhost:770(\d)", lambda match: private_cluster.urls[int(match[1]) - 1], requests)
     run_script(private_cluster, tmp_path, SHELL, [script])
+    fail_on_error_status = 'curl() { command curl -sS --fail-with-body "$@"; }'
+    run_script(private_cluster, tmp_path, SHELL, [fail_on_error_status, *list_blocks("docs/getting-started.md", "sh")])
 
 
 def test_python_examples_run(private_cluster: LocalCluster, tmp_path: Path) -> None:
