@@ -22,14 +22,21 @@ pub enum FormatVersion {
     V4 = 4,
     /// Release 0.5.0.
     V5 = 5,
+    /// Release 0.6.0.
+    V6 = 6,
 }
 
 impl FormatVersion {
     /// The newest version that this release reads and writes.
-    pub const LATEST: Self = Self::V5;
+    pub const LATEST: Self = Self::V6;
     /// The oldest cluster version at which this release serves clients, and the oldest release that it accepts as a peer.
     /// It still reads the data of every earlier version, and raises such a cluster to this one first.
     pub const OLDEST_SERVED: Self = Self::V4;
+
+    /// Iterates over this version and all later ones, in ascending order.
+    pub fn iter_to_latest(self) -> impl Iterator<Item = Self> {
+        (u8::from(self)..).map_while(|number| number.try_into().ok())
+    }
 
     /// Returns the version below which a shard at this version has its segments rewritten. Those of version 5 only omit
     /// absent vectors, so the rise to it rewrites no file.
@@ -74,6 +81,7 @@ impl TryFrom<u8> for FormatVersion {
             3 => Ok(Self::V3),
             4 => Ok(Self::V4),
             5 => Ok(Self::V5),
+            6 => Ok(Self::V6),
             _ => Err(FormatError::UnknownVersion(number)),
         }
     }
@@ -130,7 +138,7 @@ pub fn encode_with_extensions(
     match version {
         FormatVersion::V1 => postcard::to_stdvec(&(version, value)),
         FormatVersion::V2 => postcard::to_stdvec(&(version, value, extension_2)),
-        FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 => {
+        FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 | FormatVersion::V6 => {
             postcard::to_stdvec(&(version, value, extension_2, extension_3))
         }
     }
@@ -152,7 +160,7 @@ pub fn decode_with_extensions<T: DeserializeOwned, E2: DeserializeOwned + Defaul
     let (value, extension_2, extension_3) = match version {
         FormatVersion::V1 => postcard::from_bytes(body).map(|value| (value, E2::default(), E3::default())),
         FormatVersion::V2 => postcard::from_bytes(body).map(|(value, extension)| (value, extension, E3::default())),
-        FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 => postcard::from_bytes(body),
+        FormatVersion::V3 | FormatVersion::V4 | FormatVersion::V5 | FormatVersion::V6 => postcard::from_bytes(body),
     }
     .map_err(FormatError::Malformed)?;
     Ok((version, value, extension_2, extension_3))
@@ -168,7 +176,7 @@ mod tests {
         assert_eq!(encode_extended(FormatVersion::V2, &7u8, &9u8), [2, 7, 9]);
         assert_eq!(decode_extended(&[1, 7]), Ok((FormatVersion::V1, 7u8, 0u8)));
         assert_eq!(decode_extended(&[2, 7, 9]), Ok((FormatVersion::V2, 7u8, 9u8)));
-        assert_eq!(decode_versioned::<u8>(&[6, 7]), Err(FormatError::UnknownVersion(6)));
+        assert_eq!(decode_versioned::<u8>(&[7, 7]), Err(FormatError::UnknownVersion(7)));
     }
 
     #[test]

@@ -72,7 +72,7 @@ impl Member {
     /// Raises the cluster to the latest version, or names a node that prevents it. Each version from 3 on is a step of its
     /// own, so a node that runs or holds the previous version still allows that one.
     pub async fn raise_cluster_version(&self, initiator: Initiator, deadline: Instant) -> Result<()> {
-        for version in [FormatVersion::V3, FormatVersion::V4, FormatVersion::V5] {
+        for version in FormatVersion::V3.iter_to_latest() {
             self.raise_to_version(version, initiator, deadline).await?;
         }
         Ok(())

@@ -85,7 +85,7 @@ impl Identity {
             FormatVersion::V3 | FormatVersion::V4 => {
                 postcard::to_stdvec(&(self, self.cluster_version, bootstrap_record_version, &self.address_history))
             }
-            FormatVersion::V5 => postcard::to_stdvec(&(
+            FormatVersion::V5 | FormatVersion::V6 => postcard::to_stdvec(&(
                 self,
                 self.cluster_version,
                 bootstrap_record_version,

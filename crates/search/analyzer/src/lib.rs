@@ -90,7 +90,7 @@ impl Analyzer {
             FormatVersion::V1 => 1,
             FormatVersion::V2 => 2,
             FormatVersion::V3 => 3,
-            FormatVersion::V4 | FormatVersion::V5 => 4,
+            FormatVersion::V4 | FormatVersion::V5 | FormatVersion::V6 => 4,
         }
     }
 
