@@ -18,7 +18,7 @@ use crate::format::BLOCK_BYTES;
 use crate::residency::Residency;
 
 /// The size of a buffer. What does not fit is loaded into the cache.
-const BUFFER_BLOCKS: usize = 512;
+const BUFFER_BLOCKS: usize = 2048;
 /// A read of more blocks than this may fill only half of the buffer, which leaves room for the many short ones.
 const MAX_SHORT_READ_BLOCKS: usize = 16;
 /// Two requests with up to this many blocks between them become one read, while the buffer is at most half full.
@@ -169,8 +169,18 @@ impl ThreadState {
     /// Ignores blocks that do not fit into the buffer.
     fn request_blocks(&mut self, file: &Arc<Residency>, blocks: &Range<usize>) {
         let capacity = if blocks.len() <= MAX_SHORT_READ_BLOCKS { BUFFER_BLOCKS } else { BUFFER_BLOCKS / 2 };
-        let is_repeated = self.requests.last().is_some_and(|last| Arc::ptr_eq(&last.0, file) && last.1 == *blocks);
-        if !is_repeated && self.count_used_blocks() + self.requested_block_count + blocks.len() <= capacity {
+        let free_count = capacity.saturating_sub(self.count_used_blocks() + self.requested_block_count);
+        // The rows of one document continue each other.
+        if let Some((last_file, last_blocks)) = self.requests.last_mut()
+            && Arc::ptr_eq(last_file, file)
+            && (last_blocks.start..=last_blocks.end).contains(&blocks.start)
+        {
+            let added_count = blocks.end.saturating_sub(last_blocks.end);
+            if added_count <= free_count {
+                self.requested_block_count += added_count;
+                last_blocks.end += added_count;
+            }
+        } else if blocks.len() <= free_count {
             self.requested_block_count += blocks.len();
             self.requests.push((file.clone(), blocks.clone()));
         }

@@ -46,6 +46,8 @@ pub struct CacheStatistics {
     pub used_bytes: u64,
     /// The memory of closed files that it keeps for new ones, besides `used_bytes`.
     pub spare_bytes: u64,
+    /// The size of the blocks of [`Priority::High`] in all files, or 0 until those have exceeded the capacity.
+    pub index_bytes: u64,
     /// The bytes that it has loaded so far.
     pub loaded_bytes: u64,
     /// The reads that had to wait for a file.
@@ -60,6 +62,7 @@ pub(crate) struct CacheState {
     max_capacity_bytes: AtomicU64,
     capacity_bytes: AtomicU64,
     pub used_bytes: AtomicU64,
+    pub index_bytes: AtomicU64,
     pub loaded_bytes: AtomicU64,
     pub miss_count: AtomicU64,
     pub batch_count: AtomicU64,
@@ -141,6 +144,7 @@ impl BlockCache {
             max_capacity_bytes: max_capacity_bytes.into(),
             capacity_bytes: max_capacity_bytes.into(),
             used_bytes: 0.into(),
+            index_bytes: 0.into(),
             loaded_bytes: 0.into(),
             miss_count: 0.into(),
             batch_count: 0.into(),
@@ -186,6 +190,7 @@ impl BlockCache {
             capacity_bytes: self.0.capacity_bytes.load(Relaxed),
             used_bytes: self.0.used_bytes.load(Relaxed),
             spare_bytes: self.0.spare_pages.get_byte_count(),
+            index_bytes: self.0.index_bytes.load(Relaxed),
             loaded_bytes: self.0.loaded_bytes.load(Relaxed),
             miss_count: self.0.miss_count.load(Relaxed),
             batch_count: self.0.batch_count.load(Relaxed),

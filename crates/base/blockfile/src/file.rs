@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use crate::residency::Residency;
+use crate::parity::PARITY_SECTION;
+use crate::residency::{Priority, Residency};
 use crate::{BlockCache, BlockReader, Corruption, Section};
 
 /// An open file whose blocks are loaded into a [`BlockCache`] on demand. Cloning is cheap. The file is closed and its
@@ -13,7 +14,11 @@ pub struct BlockFile(Arc<Residency>);
 impl BlockFile {
     /// Adds the file of `reader` to `cache`, without loading any block.
     pub fn new(reader: BlockReader, cache: &BlockCache) -> Self {
-        Self(Residency::create(reader, &cache.0))
+        let file = Residency::create(reader, &cache.0);
+        if let Ok(parity) = file.reader.find_section(PARITY_SECTION) {
+            file.set_priority(parity, Priority::Low);
+        }
+        Self(file)
     }
 
     /// Returns the section called `name`.
@@ -53,14 +58,15 @@ impl BlockFile {
 
     /// Preloads a file that was just written and is about to replace others. The blocks that searches read may take
     /// half of the cache from other files, because all searches would otherwise miss them at once. Where the files exceed
-    /// the memory, [`BlockCache::update_hot_set`] decides instead. It blocks.
+    /// the memory, only the index blocks may. It blocks.
     pub fn preload_replacement(&self, mut should_continue: impl FnMut() -> bool) -> Result<(), Corruption> {
         self.0.is_new.store(true, std::sync::atomic::Ordering::Relaxed);
         self.preload_blocks(&mut should_continue)?;
-        if self.0.cache.exceeds_memory.load(std::sync::atomic::Ordering::Relaxed) {
-            return Ok(());
-        }
         let _guard = self.0.preload_lock.lock();
+        if self.0.cache.exceeds_memory.load(std::sync::atomic::Ordering::Relaxed) {
+            let mut remaining_extents = 0..self.0.cache.count_forced_extents();
+            return self.0.preload_index(|| remaining_extents.next().is_some() && should_continue()).map(drop);
+        }
         self.0.force_preload(should_continue)
     }
 

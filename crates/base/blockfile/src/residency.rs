@@ -40,8 +40,16 @@ pub enum Priority {
     Medium = 1,
     /// A search reads a few short ranges.
     Elevated = 2,
-    /// The default.
+    /// The default. An oversubscribed cache keeps these *index blocks* whether or not they are read.
     High = 3,
+}
+
+/// What is loaded of an extent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ExtentPart {
+    /// Its index blocks. If those are most of it, this is the whole extent, because a huge page is faster.
+    Index,
+    Whole,
 }
 
 #[derive(Default)]
@@ -79,6 +87,8 @@ pub(crate) struct Residency {
     pub region: Region,
     /// One bit for each block. A set bit means that the region holds the verified block.
     pub loaded_blocks: Arc<[AtomicU64]>,
+    /// One bit for each block, which is set unless it is an index block.
+    other_blocks: Box<[AtomicU64]>,
     /// The cache's number for the first extent. The others follow.
     pub first_extent: u64,
     extents: Box<[Extent]>,
@@ -106,6 +116,7 @@ impl Residency {
             reader,
             region,
             loaded_blocks: (0..extent_count * EXTENT_WORDS).map(|_| AtomicU64::new(0)).collect(),
+            other_blocks: (0..extent_count * EXTENT_WORDS).map(|_| AtomicU64::new(0)).collect(),
             first_extent,
             extents: (0..extent_count).map(create_extent).collect(),
             complete_extent_count: AtomicUsize::new(0),
@@ -118,8 +129,12 @@ impl Residency {
         })
     }
 
-    /// Applies `priority` to the extents that lie completely in the byte `range`.
+    /// Applies `priority` to the blocks and the extents that lie completely in the byte `range`.
     pub fn set_priority(&self, range: Range<usize>, priority: Priority) {
+        let blocks = range.start.div_ceil(BLOCK_BYTES)..range.end / BLOCK_BYTES;
+        for (word, mask) in iterate_masks(&self.other_blocks, blocks.clone()).filter(|_| !blocks.is_empty()) {
+            word.update(Relaxed, Relaxed, |bits| if priority == Priority::High { bits & !mask } else { bits | mask });
+        }
         let extents = self.extents.get(range.start.div_ceil(EXTENT_BYTES)..range.end / EXTENT_BYTES);
         for extent in extents.into_iter().flatten() {
             extent.priority.store(priority as u8, Relaxed);
@@ -160,26 +175,74 @@ impl Residency {
             let recent_reads =
                 decay * f32::from_bits(extent.recent_reads.load(Relaxed)) + extent.read_count.swap(0, Relaxed) as f32;
             extent.recent_reads.store(recent_reads.to_bits(), Relaxed);
-            let block_count = self.get_blocks(index).len();
+            let (index_bytes, has_loaded_index) = self.measure_index(index);
+            let state = extent.state.lock();
             ExtentUsage {
                 recent_reads,
-                byte_count: if block_count < MIN_HUGE_PAGE_BLOCKS { block_count * BLOCK_BYTES } else { EXTENT_BYTES },
+                byte_count: self.count_extent_bytes(index),
+                index_bytes,
+                resident_bytes: state.resident_bytes,
                 priority: extent.priority.load(Relaxed),
-                is_complete: extent.state.lock().is_complete,
+                is_complete: state.is_complete,
+                has_loaded_index,
             }
         })
+    }
+
+    /// Returns the memory of the complete `extent`.
+    fn count_extent_bytes(&self, extent: usize) -> usize {
+        let block_count = self.get_blocks(extent).len();
+        if block_count < MIN_HUGE_PAGE_BLOCKS { block_count * BLOCK_BYTES } else { EXTENT_BYTES }
+    }
+
+    /// Returns the memory of [`ExtentPart::Index`] of `extent`, and whether its index blocks are loaded.
+    fn measure_index(&self, extent: usize) -> (usize, bool) {
+        let (mut byte_count, mut is_loaded, blocks) = (0, true, self.get_blocks(extent));
+        let loaded_words = iterate_masks(&self.loaded_blocks, blocks.clone());
+        for ((other_bits, mask), (loaded_bits, _)) in iterate_masks(&self.other_blocks, blocks).zip(loaded_words) {
+            let index_bits = mask & !other_bits.load(Relaxed);
+            byte_count += index_bits.count_ones() as usize * BLOCK_BYTES;
+            is_loaded &= index_bits & !loaded_bits.load(Relaxed) == 0;
+        }
+        let extent_bytes = self.count_extent_bytes(extent);
+        (if byte_count > extent_bytes / 4 * 3 { extent_bytes } else { byte_count }, is_loaded)
     }
 
     pub fn set_hot(&self, extent: usize, is_hot: bool) {
         self.extents[extent].is_hot.store(is_hot, Relaxed);
     }
 
-    /// Damage is only recorded.
-    pub fn load_hot_extent(&self, extent: usize) {
-        let state = &mut *self.extents[extent].state.lock();
-        self.set_hot(extent, self.complete_extent(extent, state).is_ok());
+    /// Loads `part` of `extent`, and lets evictions take the other extents first.
+    pub fn load_hot_part(&self, extent: usize, part: ExtentPart) -> Result<(), Corruption> {
+        let (state, blocks) = (&mut *self.extents[extent].state.lock(), self.get_blocks(extent));
+        if part == ExtentPart::Whole || self.measure_index(extent).0 == self.count_extent_bytes(extent) {
+            self.complete_extent(extent, state)?;
+        } else {
+            let page_blocks = PAGE_BYTES.div_ceil(BLOCK_BYTES);
+            let is_index = |block: &usize| self.other_blocks[block / 64].load(Relaxed) >> (block % 64) & 1 == 0;
+            let mut remaining_blocks = blocks.clone();
+            while let Some(start) = remaining_blocks.find(is_index) {
+                let end = remaining_blocks.find(|block| !is_index(block)).unwrap_or(blocks.end);
+                let pages = start - start % page_blocks..end.next_multiple_of(page_blocks).min(blocks.end);
+                self.fill_absent_blocks(extent, state, pages)?;
+            }
+        }
+        self.set_hot(extent, true);
         let start = (extent * EXTENT_BYTES) as u64;
         self.reader.file.advise_cache(CacheAdvice::Release, start..start + EXTENT_BYTES as u64);
+        Ok(())
+    }
+
+    /// Loads the absent index blocks, while `should_continue` returns true. Returns whether it has loaded them all.
+    pub fn preload_index(&self, mut should_continue: impl FnMut() -> bool) -> Result<bool, Corruption> {
+        for extent in (0..self.extents.len()).filter(|&extent| !self.measure_index(extent).1) {
+            if !should_continue() {
+                return Ok(false);
+            }
+            self.load_hot_part(extent, ExtentPart::Index)?;
+            self.cache.evict_excess();
+        }
+        Ok(true)
     }
 
     /// Loads those of the pinned `blocks` that are absent.
@@ -230,6 +293,8 @@ impl Residency {
     ) -> Result<bool, Corruption> {
         if self.complete_extent_count.load(Relaxed) == self.extents.len() {
             return Ok(true);
+        } else if priority == Priority::High && self.cache.exceeds_memory.load(Relaxed) {
+            return self.preload_index(|| self.cache.has_spare_capacity(0) && should_continue());
         }
         for (index, extent) in self.extents.iter().enumerate() {
             if extent.priority.load(Relaxed) != priority as u8 || extent.state.lock().is_complete {

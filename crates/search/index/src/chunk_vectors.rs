@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use raftsearch_blockfile::{BlockFile, Corruption, ReadScope, Section, load_in_batches};
+use raftsearch_blockfile::{BlockFile, Corruption, Priority, ReadScope, Section, load_in_batches};
 use raftsearch_model::{Vector, VectorSlice};
 use raftsearch_vector::{MemtableVectors, SegmentVectors, VectorSpace};
 use xxhash_rust::xxh3::xxh3_64;
@@ -71,10 +71,12 @@ impl SegmentChunkVectors {
     pub fn open(blocks: &BlockFile, space: VectorSpace) -> Result<Option<Box<Self>>, Corruption> {
         let Ok(vectors) = blocks.get_section(section::CHUNK_VECTORS) else { return Ok(None) };
         let vectors = SegmentVectors::open(space, vectors)?;
+        let field_hashes = blocks.get_section(section::CHUNK_FIELDS)?;
+        field_hashes.set_priority(Priority::Elevated);
         Ok(Some(Box::new(Self {
             slots: SlotTable::open(blocks, section::CHUNK_SLOTS, vectors.get_row_count())?,
             vectors,
-            field_hashes: blocks.get_section(section::CHUNK_FIELDS)?,
+            field_hashes,
         })))
     }
 }

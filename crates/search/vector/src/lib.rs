@@ -13,6 +13,9 @@
 //! each is stored as the signs of its offset from its centroid. A search scans the most promising blocks of
 //! the lists, as many as the build has found necessary.
 //!
+//! Where the segments exceed the memory, a [`DocumentRanking`] reads no byte rows. It orders the rows by the estimates
+//! from their codes and lists, and reads the vectors of the best.
+//!
 //! A residual is the vector, normalized under cosine, minus the center of its partition. The rotation is a fixed
 //! pseudo-random orthogonal transform, so the quantization error has a known standard deviation for any data.
 //! Difficult data therefore costs time instead of recall.
@@ -40,6 +43,9 @@ mod stored;
 pub use copy::{QuantizedCopy, QuantizedCopyWriter, RowLanes};
 pub use kernels::InstructionSet;
 pub use memtable::MemtableVectors;
-pub use search::{BatchFilter, RowFilter, SearchCounters, SourceCorruption, VectorHit, VectorReader, VectorSearch};
+pub use search::{
+    BatchFilter, DocumentRanking, Estimates, RowEstimate, RowFilter, SearchCounters, SourceCorruption, VectorHit,
+    VectorReader, VectorSearch,
+};
 pub use segment::{SegmentVectors, SegmentVectorsWriter};
 pub use space::{MAX_DIMENSIONS, VectorSpace};

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use raftsearch_blockfile::{
-    BLOCK_BYTES, BlockCache, BlockFile, BlockFileWriter, BlockReader, ReadScope, Section, load_in_batches,
+    BLOCK_BYTES, BlockCache, BlockFile, BlockFileWriter, BlockReader, Priority, ReadScope, Section, load_in_batches,
 };
 use raftsearch_runtime::{Interruption, JobLimits, Runtime, system};
 use raftsearch_simulation::Simulation;
@@ -126,5 +126,26 @@ fn busy_extents_replace_idle_ones_and_outlast_a_scan() {
             assert_eq!(busy_offsets.map(|offset| fixture.is_cached(offset)), [true; 2]);
             assert!(fixture.cache.get_statistics().used_bytes <= 3 * EXTENT_BYTES as u64);
         }
+    });
+}
+
+#[test]
+fn index_blocks_are_loaded_without_a_read_and_outlast_busy_extents() {
+    run_on_both_disks(|fixture| {
+        // One block of each extent stays an index block.
+        let index_offsets = Vec::from_iter((0..8).map(|extent| extent * EXTENT_BYTES));
+        for offset in index_offsets.iter().map(|offset| offset + BLOCK_BYTES) {
+            let length = (EXTENT_BYTES - BLOCK_BYTES).min(FILE_BYTES - offset);
+            fixture.section.slice(offset, length).unwrap().set_priority(Priority::Medium);
+        }
+        fixture.cache.update_hot_set();
+        assert!(index_offsets.iter().all(|&offset| fixture.is_cached(offset)) && !fixture.is_cached(BLOCK_BYTES));
+        assert!(fixture.cache.get_statistics().used_bytes < EXTENT_BYTES as u64);
+        for _ in 0..10 {
+            fixture.check_words(&Vec::from_iter(index_offsets.iter().map(|offset| offset + EXTENT_BYTES / 2)));
+            fixture.cache.update_hot_set();
+            assert!(index_offsets.iter().all(|&offset| fixture.is_cached(offset)));
+        }
+        assert!(fixture.cache.get_statistics().used_bytes > 2 * EXTENT_BYTES as u64);
     });
 }

@@ -43,6 +43,7 @@ async fn monitor_block_cache(member: &MemberContext) -> Infallible {
         }
         gauge!("raftsearch_block_cache_capacity_bytes").set(statistics.capacity_bytes as f64);
         gauge!("raftsearch_block_cache_used_bytes").set(statistics.used_bytes as f64);
+        gauge!("raftsearch_block_cache_index_bytes").set(statistics.index_bytes as f64);
         counter!("raftsearch_block_cache_loaded_bytes_total").absolute(statistics.loaded_bytes);
         counter!("raftsearch_block_cache_misses_total").absolute(statistics.miss_count);
         counter!("raftsearch_block_cache_batches_total").absolute(statistics.batch_count);

@@ -13,6 +13,7 @@ mod lists;
 mod lookup;
 mod nearest;
 mod nearest_chunks;
+mod nearest_estimates;
 mod options;
 mod passes;
 mod prefetching;

@@ -10,7 +10,8 @@ use raftsearch_vector::{SourceCorruption, VectorHit, VectorSearch, VectorSpace};
 use super::candidate_rows::CandidateRows;
 use super::copied_rows::CopiedRows;
 use super::nearest_chunks::merge_chunk_hits;
-use super::scope::{Scope, TenantRows};
+use super::nearest_estimates::{exceeds_memory, rank_by_estimates};
+use super::scope::{Scope, Scopes, TenantRows};
 use super::ties::Ranking;
 use super::{Candidate, VectorQuery};
 use crate::bitmap::{create_mask, get_bit};
@@ -29,6 +30,9 @@ pub(super) fn rank_documents(
     query: &VectorQuery,
 ) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
+    if !query.exact && exceeds_memory(scopes) {
+        return create_ranking(scopes, query, rank_by_estimates(rows, space, query)?);
+    }
     let remove_tag = |error: SourceCorruption| error.corruption;
     let copied = if query.exact { None } else { CopiedRows::find(rows) };
     let slot_error = Cell::new(None);
@@ -77,7 +81,15 @@ pub(super) fn rank_documents(
     if scopes.scopes.iter().any(|scope| scope.snapshot.chunk_slot_count > 0) {
         hits = merge_chunk_hits(rows, space, query, hits)?;
     }
+    create_ranking(scopes, query, hits)
+}
 
+/// The source of each of the sorted `hits` is the index of its scope.
+fn create_ranking(
+    scopes: &Scopes<'_>,
+    query: &VectorQuery,
+    hits: Vec<VectorHit>,
+) -> Result<Ranking<Candidate>, Corruption> {
     let get_origin = |hit: &VectorHit| (&scopes.scopes[hit.source as usize], hit.row);
     let prefetched_hits = hits.iter().take(query.limit).map(get_origin);
     load_in_batches(|| prefetched_hits.clone().for_each(|(scope, row)| _ = scope.snapshot.read_id_and_length(row)));
@@ -110,7 +122,7 @@ fn find_sparse_slots<'a>(scope: &Scope<'a>) -> Option<&'a SlotTable> {
 
 /// Returns the row of `scope` whose own vector is in `slot`.
 #[inline]
-fn read_slot_row(scope: &Scope<'_>, slot: u32) -> Result<u32, Corruption> {
+pub(super) fn read_slot_row(scope: &Scope<'_>, slot: u32) -> Result<u32, Corruption> {
     find_sparse_slots(scope).map_or(Ok(slot), |table| table.read_row(slot, &scope.rows))
 }
 
@@ -127,7 +139,7 @@ fn create_slot_mask(
 }
 
 /// Adds the scopes that `get_scope` returns for consecutive indexes. `slot_masks` has a cell for each sparse scope's index.
-fn add_scopes<'a>(
+pub(super) fn add_scopes<'a>(
     search: &mut VectorSearch<'a>,
     rows: CandidateRows<'a>,
     slot_masks: &'a [OnceCell<Vec<u64>>],
@@ -157,9 +169,6 @@ fn add_scopes<'a>(
                     }
                     _ => mask,
                 };
-                if segment.vectors.avoids_byte_rows() {
-                    metrics::counter!("raftsearch_index_code_searches_total").increment(1);
-                }
                 search.add_segment(tag, &segment.vectors, slots, mask)?;
             }
             TenantRows::Memtable(memtable, _) => search.add_memtable(tag, &memtable.vectors, mask.unwrap_or(&[]))?,

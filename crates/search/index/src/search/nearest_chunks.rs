@@ -3,12 +3,12 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use raftsearch_blockfile::{Corruption, ReadScope, load_in_batches};
+use raftsearch_blockfile::{BLOCK_BYTES, Corruption, ReadScope, load_in_batches};
 use raftsearch_runtime::{HashSet, should_stop};
 use raftsearch_vector::{VectorHit, VectorSearch, VectorSpace};
 
 use super::candidate_rows::CandidateRows;
-use super::scope::Scope;
+use super::scope::{Scope, Scopes};
 use super::{VectorQuery, find_tie_end};
 use crate::bitmap::{fill_bits, iterate_runs};
 use crate::chunk_vectors::{ChunkVectors, hash_field};
@@ -17,13 +17,12 @@ use crate::chunk_vectors::{ChunkVectors, hash_field};
 const ROUND_FACTOR: usize = 2;
 /// The most chunks of a round, unless the first has more.
 const MAX_ROUND_LENGTH: usize = 1 << 14;
-/// One batch of disk reads has this many vectors of each of this many hits. They stay in memory until it is scored.
-const BATCH_SLOTS_PER_HIT: usize = 16;
-const BATCH_HITS: usize = 64;
+/// One batch of disk reads has the vectors of hits up to this size. They stay in memory until it is scored.
+const BATCH_BYTES: usize = 2 << 20;
 
 /// The chunk vectors of one scope.
-struct ChunkScope<'a> {
-    scope: &'a Scope<'a>,
+pub(super) struct ChunkScope<'a> {
+    pub scope: &'a Scope<'a>,
     chunks: ChunkVectors<'a>,
     slots: Range<u32>,
     /// The slots that the next round searches. Bit `i` is slot `slots.start + i`.
@@ -31,6 +30,21 @@ struct ChunkScope<'a> {
 }
 
 impl ChunkScope<'_> {
+    pub fn count_slots(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Adds the slots of the mask to `search`, with the source `tag`.
+    pub fn add_to_search<'s>(&'s self, tag: u32, search: &mut VectorSearch<'s>) -> Result<(), Corruption> {
+        match self.chunks {
+            ChunkVectors::Segment(chunks) => {
+                search.add_segment(tag, &chunks.vectors, self.slots.clone(), Some(&self.mask))
+            }
+            ChunkVectors::Memtable(_, chunks) => search.add_memtable(tag, &chunks.vectors, &self.mask),
+        }
+        .map_err(|error| error.corruption)
+    }
+
     /// Sets the bits of the slots of `rows` to `value`, and returns those slots.
     fn fill_rows(&mut self, rows: Range<u32>, value: bool) -> Result<Range<u32>, Corruption> {
         let slots = self.chunks.find_slots(rows)?;
@@ -53,7 +67,7 @@ impl ChunkScope<'_> {
     }
 
     /// Returns the row of `slot`. It is in the scope, and has that slot.
-    fn read_row(&self, slot: u32) -> Result<u32, Corruption> {
+    pub fn read_row(&self, slot: u32) -> Result<u32, Corruption> {
         let row = self.chunks.read_row(slot)?;
         let is_valid = self.scope.rows.contains(&row) && self.chunks.find_slots(row..row + 1)?.contains(&slot);
         if is_valid { Ok(row) } else { Err(self.chunks.create_error(slot)) }
@@ -96,22 +110,17 @@ pub(super) fn merge_chunk_hits(
     hits.retain(|hit| found_rows.insert((hit.source, hit.row)));
     hits.truncate(find_tie_end(&hits, query.limit, |hit| hit.score));
     // An approximate search may have found a document by another vector than its nearest.
-    let get_scope = |hit: &VectorHit| &rows.scopes.scopes[hit.source as usize];
-    for batch in hits.chunks_mut(BATCH_HITS).take_while(|_| !query.exact) {
-        ReadScope::run_step(|| {
-            load_in_batches(|| batch.iter().for_each(|hit| load_vectors(get_scope(hit), hit.row, BATCH_SLOTS_PER_HIT)));
-            batch.iter_mut().take_while(|_| !should_stop(50)).try_for_each(|hit| {
-                let score = ReadScope::run_step(|| score_row(get_scope(hit), hit.row, space, query, &hidden_fields))?;
-                hit.score = hit.score.max(score);
-                Ok::<_, Corruption>(())
-            })
-        })?;
+    if !query.exact {
+        score_documents(rows.scopes, space, query, &hidden_fields, &mut hits)?;
     }
     hits.sort_by(|left, right| right.score.total_cmp(&left.score));
     Ok(hits)
 }
 
-fn list_chunk_scopes<'a>(rows: CandidateRows<'a>, hidden_fields: &[u64]) -> Result<Vec<ChunkScope<'a>>, Corruption> {
+pub(super) fn list_chunk_scopes<'a>(
+    rows: CandidateRows<'a>,
+    hidden_fields: &[u64],
+) -> Result<Vec<ChunkScope<'a>>, Corruption> {
     let mut chunk_scopes = Vec::new();
     for scope in rows.scopes.scopes.iter().take_while(|scope| !should_stop(100 + scope.rows.len())) {
         let Some(chunks) = scope.snapshot.get_chunk_vectors() else { continue };
@@ -154,30 +163,49 @@ fn search_chunks(
     if rows.scopes.has_filter() {
         search.set_row_filter(&matches_filter);
     }
-    for (tag, ChunkScope { chunks, slots, mask, .. }) in (0..).zip(scopes).take_while(|_| !should_stop(200)) {
-        match chunks {
-            ChunkVectors::Segment(chunks) => search.add_segment(tag, &chunks.vectors, slots.clone(), Some(mask)),
-            ChunkVectors::Memtable(_, chunks) => search.add_memtable(tag, &chunks.vectors, mask),
-        }
-        .map_err(|error| error.corruption)?;
+    for (tag, scope) in (0..).zip(scopes).take_while(|_| !should_stop(200)) {
+        scope.add_to_search(tag, &mut search)?;
     }
     let hits = search.finish().map_err(|error| error.corruption)?;
     filter_error.take().map_or(Ok(hits), Err)
 }
 
-/// Reads the own vector of `row` and those of its first `slot_count` slots, for [`load_in_batches`].
-fn load_vectors(scope: &Scope<'_>, row: u32, slot_count: usize) {
-    let Some(chunks) = scope.snapshot.get_chunk_vectors() else { return };
-    _ = scope.snapshot.read_vector(row);
-    chunks
-        .find_slots(row..row + 1)
-        .into_iter()
-        .flatten()
-        .take(slot_count)
-        .for_each(|slot| _ = chunks.read_vector(slot));
+/// Raises the score of each of `hits`, whose source is the index of a scope, to that of its nearest visible vector.
+pub(super) fn score_documents(
+    scopes: &Scopes<'_>,
+    space: VectorSpace,
+    query: &VectorQuery,
+    hidden_fields: &[u64],
+    mut hits: &mut [VectorHit],
+) -> Result<(), Corruption> {
+    let get_scope = |hit: &VectorHit| &scopes.scopes[hit.source as usize];
+    while !hits.is_empty() && !should_stop(0) {
+        let (mut hit_count, mut byte_count) = (0, 0);
+        while let Some(hit) = hits.get(hit_count).filter(|_| byte_count < BATCH_BYTES) {
+            let slot_count = get_scope(hit).snapshot.count_row_slots(hit.row)? as usize;
+            byte_count += (1 + slot_count) * space.get_stored_bytes() + BLOCK_BYTES;
+            hit_count += 1;
+        }
+        let batch = hits.split_off_mut(..hit_count).expect("`hit_count` is at most the number of hits");
+        ReadScope::run_step(|| {
+            load_in_batches(|| batch.iter().for_each(|hit| load_vectors(get_scope(hit), hit.row)));
+            batch.iter_mut().take_while(|_| !should_stop(50)).try_for_each(|hit| {
+                hit.score = hit.score.max(score_row(get_scope(hit), hit.row, space, query, hidden_fields)?);
+                Ok::<_, Corruption>(())
+            })
+        })?;
+    }
+    Ok(())
 }
 
-/// Returns the best score among the visible vectors of `row`, or negative infinity if no chunk of its source has one.
+/// Reads the vectors of `row`, for [`load_in_batches`].
+fn load_vectors(scope: &Scope<'_>, row: u32) {
+    _ = scope.snapshot.read_vector(row);
+    let Some(chunks) = scope.snapshot.get_chunk_vectors() else { return };
+    chunks.find_slots(row..row + 1).into_iter().flatten().for_each(|slot| _ = chunks.read_vector(slot));
+}
+
+/// Returns the best score among the visible vectors of `row`, or negative infinity if it has none.
 fn score_row(
     scope: &Scope<'_>,
     row: u32,
@@ -185,13 +213,12 @@ fn score_row(
     query: &VectorQuery,
     hidden_fields: &[u64],
 ) -> Result<f64, Corruption> {
-    let Some(chunks) = scope.snapshot.get_chunk_vectors() else { return Ok(f64::NEG_INFINITY) };
-    let slots = chunks.find_slots(row..row + 1)?;
-    load_in_batches(|| load_vectors(scope, row, usize::MAX));
     let mut vectors = Vec::from_iter(scope.snapshot.read_vector(row)?);
-    for slot in slots.take_while(|_| !should_stop(20 + query.vector.len())) {
-        if hidden_fields.is_empty() || !hidden_fields.contains(&chunks.read_field_hash(slot)?) {
-            vectors.push(chunks.read_vector(slot)?);
+    if let Some(chunks) = scope.snapshot.get_chunk_vectors() {
+        for slot in chunks.find_slots(row..row + 1)?.take_while(|_| !should_stop(20 + query.vector.len())) {
+            if hidden_fields.is_empty() || !hidden_fields.contains(&chunks.read_field_hash(slot)?) {
+                vectors.push(chunks.read_vector(slot)?);
+            }
         }
     }
     Ok(space.compute_scores(&query.vector, vectors).fold(f64::NEG_INFINITY, f64::max))

@@ -63,12 +63,12 @@ pub(crate) fn keeps_codes(padded_dimensions: usize, row_count: usize) -> bool {
     count_low_slices(padded_dimensions) > 0 && row_count <= MAX_ROWS_WITH_CODES
 }
 
-/// Returns whether a tenant that has lists also stores codes in format `version`. Lists without low bits need them for
-/// a search from the disk.
+/// Returns whether a tenant that has lists also stores codes in format `version`. Versions 4 and 5 have unused ones
+/// for all lists without low bits.
 pub(crate) fn stores_codes(version: u32, padded_dimensions: usize, row_count: usize) -> bool {
     match version {
         ..=1 => false,
-        4.. if padded_dimensions > MAX_LOW_BIT_DIMENSIONS => true,
+        4 | 5 if padded_dimensions > MAX_LOW_BIT_DIMENSIONS => true,
         _ => keeps_codes(padded_dimensions, row_count),
     }
 }

@@ -1,18 +1,18 @@
 //! The second stage: tight bounds from byte rows, and the threshold that follows from them.
 //!
-//! A source that [avoids byte rows](crate::SegmentVectors::avoids_byte_rows) gets wider bounds from its 2-bit codes.
+//! In a pass of a [`super::DocumentRanking`], the rows of segments have an estimate in place of their lower bound.
 
 use raftsearch_blockfile::prefetch;
 use raftsearch_runtime::should_stop;
 use smallvec::SmallVec;
 
-use super::query::QueryForms;
+use super::query::{CODE_MARGIN, QueryForms};
 use super::row_mask::iterate_set_bits;
 use super::selection::find_cutoff;
-use super::source::{Source, SourceCorruption, Storage};
+use super::source::{Source, SourceCorruption};
 use super::{BATCH_BYTES, BatchFilter, RowFilter, prefetch_slice};
 use crate::encoding::ABSENT_BYTE;
-use crate::kernels::{BLOCK_ROWS, Candidates, CodeScan, CodeWidth, InstructionSet, SLICE_DIMENSIONS};
+use crate::kernels::{CodeWidth, InstructionSet, SLICE_DIMENSIONS};
 use crate::space::VectorSpace;
 
 /// Loops collect a mask of this many rows before they move any, for the reason given in `kernels::simd`.
@@ -59,10 +59,6 @@ pub(super) struct ByteStage<'a> {
     tested_count: usize,
     rejected_count: usize,
     pub row_count: usize,
-    /// Whether any bounds came from a code.
-    pub has_code_bounds: bool,
-    /// Scratch space for the scan of one code.
-    scanned: Candidates,
 }
 
 impl<'a> ByteStage<'a> {
@@ -85,8 +81,6 @@ impl<'a> ByteStage<'a> {
             tested_count: 0,
             rejected_count: 0,
             row_count: 0,
-            has_code_bounds: false,
-            scanned: Candidates::default(),
         }
     }
 
@@ -120,9 +114,6 @@ impl<'a> ByteStage<'a> {
         norm: &'a f32,
         form_index: u32,
     ) -> Result<(), SourceCorruption> {
-        if source.avoids_byte_rows && matches!(source.storage, Storage::Segment(segment) if segment.has_codes(row)) {
-            return self.scan_code(source, row, *norm, form_index);
-        }
         let byte_row = source.read_byte_row(row)?;
         prefetch_slice(byte_row);
         prefetch(norm);
@@ -137,37 +128,18 @@ impl<'a> ByteStage<'a> {
         Ok(())
     }
 
-    #[inline(never)]
-    fn scan_code(&mut self, source: &Source<'a>, row: u32, norm: f32, form_index: u32) -> Result<(), SourceCorruption> {
-        let (width, block) = (CodeWidth::TwoBits, row as usize / BLOCK_ROWS);
-        let (query, bounds) = self.forms.get_form(form_index, width);
-        let scan = CodeScan {
-            query,
-            width,
-            codes: source.read_codes(width, &(block..block + 1))?,
-            following_line_count: 0,
-            masks: &[1 << (row as usize % BLOCK_ROWS)],
-            norms: Some(&[[norm; BLOCK_ROWS]]),
-            formula: bounds.get_code_upper(width),
-            threshold: self.threshold,
-            first_position: 0,
-        };
-        self.scanned.clear();
-        if !should_stop(scan.codes.len() * 4) {
-            self.instruction_set.scan_codes(&scan, &mut self.scanned);
-        }
-        if let Some(&upper_bound) = self.scanned.get_scores().first() {
-            self.push_code_bound(source, row, norm, form_index, upper_bound);
-        }
-        Ok(())
-    }
-
     /// Adds a row whose 2-bit code has `upper_bound`, without reading its byte row.
     pub fn push_code_bound(&mut self, source: &Source<'a>, row: u32, norm: f32, form_index: u32, upper_bound: f32) {
-        self.has_code_bounds = true;
-        self.survivors.push((upper_bound, RowReference { source: source.tag, source_index: source.index, row }));
-        self.lower_bounds
-            .push(self.forms.get_form(form_index, CodeWidth::TwoBits).1.compute_code_lower(upper_bound, norm));
+        let deviation = self.forms.get_form(form_index, CodeWidth::TwoBits).1.code_deviation * norm;
+        self.push_estimate(source, row, upper_bound - CODE_MARGIN * deviation, deviation);
+    }
+
+    /// Adds a row by an `estimate` whose error has the standard `deviation`.
+    #[inline]
+    pub fn push_estimate(&mut self, source: &Source<'a>, row: u32, estimate: f32, deviation: f32) {
+        let reference = RowReference { source: source.tag, source_index: source.index, row };
+        self.survivors.push((estimate + CODE_MARGIN * deviation, reference));
+        self.lower_bounds.push(estimate);
         if self.survivors.len() >= self.prune_length {
             self.raise_threshold();
         }

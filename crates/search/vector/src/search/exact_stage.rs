@@ -1,7 +1,6 @@
 //! The last stage: exact scores of vectors.
 
 use raftsearch_blockfile::{ReadScope, load_in_batches};
-use raftsearch_model::Metric;
 use raftsearch_runtime::should_stop;
 
 use super::source::{Source, SourceCorruption};
@@ -84,20 +83,6 @@ impl<'a> ExactStage<'a> {
         Ok(())
     }
 
-    /// Returns what `count` scored rows reach, in the unit of the bounds of [`super::query`], or negative infinity.
-    pub fn find_bound(&mut self, count: usize) -> f32 {
-        if self.hits.len() < count {
-            return f32::NEG_INFINITY;
-        }
-        let score = self.hits.select_nth_unstable_by_key(count - 1, get_rank_key).1.score;
-        let bound = match self.space.metric {
-            Metric::Cosine => score - 1.0,
-            Metric::Dot => score,
-            Metric::L2 => score / 2.0,
-        };
-        (bound as f32).next_down()
-    }
-
     #[inline(always)]
     fn read_vector(&self, source: &Source<'a>, row: u32) -> Result<&'a [u8], SourceCorruption> {
         match self.vector_readers.iter().find(|(index, _)| *index == source.index) {
@@ -161,7 +146,7 @@ impl<'a> ExactStage<'a> {
 }
 
 /// Orders hits by descending score, then by source and row, with one integer comparison.
-fn get_rank_key(hit: &VectorHit) -> u128 {
+pub(super) fn get_rank_key(hit: &VectorHit) -> u128 {
     let bits = hit.score.to_bits();
     let descending_score = if hit.score.is_sign_negative() { bits } else { bits ^ u64::MAX >> 1 };
     u128::from(descending_score) << 64 | u128::from(hit.source) << 32 | u128::from(hit.row)

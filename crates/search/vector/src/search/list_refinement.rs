@@ -14,7 +14,8 @@ use super::list_scanner::ListScanner;
 use super::listed_range::ListedRange;
 use super::scanned_blocks::ScannedRow;
 use super::source::SourceCorruption;
-use crate::kernels::InstructionSet;
+use crate::encoding::get_code_model;
+use crate::kernels::{CodeWidth, InstructionSet};
 
 /// Each round refines this many times the candidates of the previous one.
 const ROUND_GROWTH: usize = 30;
@@ -40,6 +41,8 @@ pub(super) struct ListRefinement<'s, 'a> {
     pub threshold_rank: usize,
     /// How much smaller the margin is with low bits, in standard deviations of the scores.
     pub margin_reduction: f32,
+    /// What a bound adds to its estimate, in the same unit.
+    pub margin: f32,
 }
 
 /// Candidates of one range.
@@ -179,8 +182,18 @@ impl<'a> ListRefinement<'_, 'a> {
             |row| rows.contains_row(records[row.lane as usize][0]),
         );
         let match_count = (tested_count * candidates.len()).checked_div(promising_count).unwrap_or(tested_count);
-        for candidate in &*candidates {
-            rows.push_row(records[candidate.lane as usize][0], byte_stage)?;
+        if WORDS == 1 && rows.source.avoids_byte_rows {
+            let error = get_code_model(CodeWidth::OneBit).error;
+            for candidate in &*candidates {
+                let row = rows.first_row.wrapping_add(records[candidate.lane as usize][0]);
+                let spread =
+                    candidate.weight / query.level_step.max(f32::MIN_POSITIVE) * query.centroid_query.deviation;
+                byte_stage.push_estimate(&rows.source, row, candidate.bound - self.margin * spread, error * spread);
+            }
+        } else {
+            for candidate in &*candidates {
+                rows.push_row(records[candidate.lane as usize][0], byte_stage)?;
+            }
         }
         batch.candidates.clear();
         Ok(match_count)

@@ -5,6 +5,8 @@
 //! best rows match less often than expected, the hits lie in later blocks, and the share is raised. So it is if
 //! [`super::unscanned_sample`] expects too many hits in the other blocks.
 
+use std::convert::Infallible;
+
 use raftsearch_runtime::should_stop;
 
 use super::byte_stage::ByteStage;
@@ -13,7 +15,7 @@ use super::list_refinement::ListRefinement;
 use super::list_scanner::ListScanner;
 use super::listed_range::{ListedRange, MatchingRows};
 use super::margins::{Margins, PROMISED_RANKS};
-use super::source::SourceCorruption;
+use super::source::{Source, SourceCorruption};
 use super::unscanned_sample::UnscannedSample;
 use crate::encoding::get_code_model;
 use crate::kernels::{CodeWidth, InstructionSet, SIGN_BLOCK_ROWS};
@@ -28,6 +30,11 @@ const LOW_BIT_MARGINS: Margins = Margins { strict: 2.6, relaxed: 1.6 };
 /// of hits among the matching rows. The unit is the time of reading one byte row.
 const MIN_ROW_COST: f32 = 0.015;
 const HIT_SHARE_COST: f32 = 1.2;
+
+/// Reading one vector from the disk costs as much as scanning this many rows of lists.
+const DISK_READ_COST: usize = 1000;
+/// A pass of a [`super::DocumentRanking`] leads to about this many reads, however few rows match.
+const MIN_DISK_READS: usize = 64;
 
 /// If the hits are a larger share of the matching rows, codes are scanned instead of lists where both exist.
 const MAX_HIT_SHARE: f32 = 2.5e-4;
@@ -73,6 +80,8 @@ pub(super) struct ListStage<'a> {
     instruction_set: InstructionSet,
     padded_dimensions: usize,
     pub prefers_lists: bool,
+    /// Whether the rows get estimates instead of bounds from their byte rows.
+    pub uses_estimates: bool,
     limit: usize,
     /// The length of the ranking that the hits become part of, and the share of it that this search is expected to fill.
     pub window: usize,
@@ -89,6 +98,7 @@ impl<'a> ListStage<'a> {
             instruction_set: space.instruction_set,
             padded_dimensions: space.padded_dimensions,
             prefers_lists: false,
+            uses_estimates: false,
             limit,
             window: limit,
             window_share: 1.0,
@@ -111,7 +121,11 @@ impl<'a> ListStage<'a> {
         if form.is_centered || self.ranges.last().is_none_or(|last| last.form.is_centered) {
             self.queries.push(ListQuery::new(query));
         }
-        let (match_count, query_index) = (rows.mask.estimate_match_count(&rows.rows), self.queries.len() - 1);
+        let match_count = match self.uses_estimates {
+            true => rows.mask.count_matches(&rows.rows),
+            false => rows.mask.estimate_match_count(&rows.rows),
+        };
+        let query_index = self.queries.len() - 1;
         let mut range = ListedRange { rows, lists, row_count, match_count, form, query_index, cutoff: f32::INFINITY };
         if range.is_dense() {
             // Its share of matches is estimated from the candidates, which a lane mask would change.
@@ -132,6 +146,19 @@ impl<'a> ListStage<'a> {
         self.ranges.extract_if(.., suits_codes).map(|range| range.rows).collect()
     }
 
+    /// Removes the ranges in which so few rows match that reading their vectors costs less than the lists, and returns
+    /// these rows.
+    pub fn take_scattered_rows(&mut self) -> Vec<(Source<'a>, u32)> {
+        let (mut rows, min_count) = (Vec::new(), MIN_DISK_READS / self.ranges.len().max(1));
+        for range in self.ranges.extract_if(.., |it| it.match_count <= min_count + it.row_count / DISK_READ_COST) {
+            let Ok(()) = range.rows.mask.visit_rows(&range.rows.rows, |row| {
+                rows.push((range.rows.source, row));
+                Ok::<_, Infallible>(())
+            });
+        }
+        rows
+    }
+
     /// Passes each row that may be among the best to `byte_stage`. The search has `other_match_count` matching rows
     /// outside of lists.
     pub fn scan_lists(
@@ -140,7 +167,9 @@ impl<'a> ListStage<'a> {
         byte_stage: &mut ByteStage<'a>,
     ) -> Result<(), SourceCorruption> {
         let match_count = (other_match_count + self.count_matches()).max(1);
-        self.push_sparse_ranges(match_count, byte_stage)?;
+        if !self.uses_estimates {
+            self.push_sparse_ranges(match_count, byte_stage)?;
+        }
         if self.ranges.is_empty() {
             return Ok(());
         }
@@ -195,6 +224,9 @@ impl<'a> ListStage<'a> {
 
     /// Returns the rank up to which the hits are likely to be part of the ranking.
     fn compute_threshold_rank(&self) -> usize {
+        if self.uses_estimates {
+            return self.limit;
+        }
         ((2.0 * self.window_share * self.window as f32) as usize + 1).max(3).min(self.limit)
     }
 
@@ -259,6 +291,7 @@ impl<'a> ListStage<'a> {
             queries: &self.queries,
             scanner: &mut scanner,
             later_tiers: &later_tiers,
+            margin,
             threshold_rank: self.compute_threshold_rank(),
             margin_reduction: if self.queries[0].count_low_slices() > 0 { margin - low_bit_margin } else { 0.0 },
         };

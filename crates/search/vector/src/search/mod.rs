@@ -26,10 +26,11 @@ use code_stage::CodeStage;
 use exact_stage::ExactStage;
 use list_stage::ListStage;
 use listed_range::MatchingRows;
-use query::QueryForms;
+use query::{CODE_MARGIN, QueryForms};
 use raftsearch_blockfile::{Corruption, prefetch};
 use raftsearch_model::Metric;
 use raftsearch_runtime::should_stop;
+pub use reranking::{DocumentRanking, Estimates, RowEstimate};
 use row_mask::{RowMask, iterate_set_bits, visit_set_bits};
 pub use source::SourceCorruption;
 use source::{Source, Storage};
@@ -91,6 +92,8 @@ pub struct SearchCounters {
 pub struct VectorSearch<'a> {
     space: VectorSpace,
     limit: usize,
+    /// Whether it is a pass of a [`DocumentRanking`].
+    uses_estimates: bool,
     sources: Vec<Source<'a>>,
     list_stage: ListStage<'a>,
     code_stage: CodeStage<'a>,
@@ -115,6 +118,7 @@ impl<'a> VectorSearch<'a> {
                 Self {
                     space,
                     limit,
+                    uses_estimates: false,
                     sources: Vec::with_capacity(64),
                     list_stage: ListStage::new(space, limit),
                     code_stage: CodeStage::new(space, limit),
@@ -123,6 +127,21 @@ impl<'a> VectorSearch<'a> {
                 }
             },
         )
+    }
+
+    /// Starts a search that keeps the `pool_length` best estimates, for a ranking of `window` rows.
+    fn create_for_estimates(
+        space: VectorSpace,
+        query: &'a [f32],
+        pool_length: usize,
+        window: usize,
+        share: f32,
+    ) -> Self {
+        let mut search = Self::new(space, query, pool_length, false);
+        search.set_window(window, share);
+        search.list_stage.window = window.min(u32::MAX as usize);
+        (search.uses_estimates, search.list_stage.uses_estimates) = (true, true);
+        search
     }
 
     /// Declares that the hits are merged with those of other searches into a ranking of `window` rows, which is at
@@ -186,10 +205,12 @@ impl<'a> VectorSearch<'a> {
             || {
                 let mut start = rows.start;
                 while start < rows.end {
-                    let (kind, partition_end) = segment
-                        .find_scanned_partition(start, source.avoids_byte_rows && !self.list_stage.prefers_lists);
+                    let (mut kind, partition_end) = segment.find_partition(start);
                     let range = start..rows.end.min(partition_end);
                     start = range.end;
+                    if self.uses_estimates && segment.is_scored_exactly(kind, &range) {
+                        kind = PartitionKind::Exact;
+                    }
                     if kind == PartitionKind::Lists {
                         self.add_listed_range(source, segment, range, partition_end, mask)?;
                     } else {
@@ -270,6 +291,30 @@ impl<'a> VectorSearch<'a> {
         self.finish_with_counters().map(|(hits, _)| hits)
     }
 
+    /// Ends a pass of a [`DocumentRanking`].
+    pub fn finish_with_estimates(mut self) -> Result<Estimates, SourceCorruption> {
+        let mut estimates = Estimates { rows: Vec::new(), threshold: f64::NEG_INFINITY };
+        if let Some(byte_stage) = &mut self.byte_stage {
+            self.exact_stage.score_rows(&self.list_stage.take_scattered_rows(), |&row| row)?;
+            self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
+            self.code_stage.scan_runs(byte_stage)?;
+            let (survivors, lower_bounds) = byte_stage.finish();
+            estimates.rows.extend(survivors.iter().zip(lower_bounds).map(|(&(upper_bound, it), &estimate)| {
+                let [score, max_score] = [estimate, upper_bound].map(|it| convert_bound(self.space.metric, it));
+                let deviation = (max_score - score) / f64::from(CODE_MARGIN);
+                RowEstimate { source: it.source, row: it.row, score, deviation }
+            }));
+            estimates.threshold = convert_bound(self.space.metric, byte_stage.get_threshold());
+        }
+        let hits = self.exact_stage.take_hits()?;
+        if let Some(last) = hits.get(self.limit - 1) {
+            estimates.threshold = estimates.threshold.max(last.score);
+        }
+        let convert_hit = |VectorHit { source, row, score }| RowEstimate { source, row, score, deviation: 0.0 };
+        estimates.rows.extend(hits.into_iter().map(convert_hit));
+        Ok(estimates)
+    }
+
     /// Like [`Self::finish`], and also returns the work that the search took.
     pub fn finish_with_counters(mut self) -> Result<(Vec<VectorHit>, SearchCounters), SourceCorruption> {
         if self.sources.is_empty() {
@@ -285,7 +330,9 @@ impl<'a> VectorSearch<'a> {
         if let Some(byte_stage) = &mut self.byte_stage {
             self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
-            reranking::rerank_survivors(byte_stage, &mut self.exact_stage, &self.sources, self.limit)?;
+            let sources = &self.sources;
+            self.exact_stage
+                .score_rows(byte_stage.finish().0, |(_, it)| (sources[it.source_index as usize], it.row))?;
         }
         let hits = self.exact_stage.take_hits()?;
         let counters = SearchCounters {
@@ -300,7 +347,7 @@ impl<'a> VectorSearch<'a> {
 
     #[inline(always)]
     fn push_source(&mut self, tag: u32, storage: Storage<'a>) -> Source<'a> {
-        let avoids_byte_rows = matches!(storage, Storage::Segment(segment) if segment.avoids_byte_rows());
+        let avoids_byte_rows = self.uses_estimates && matches!(storage, Storage::Segment(_));
         let source = Source { storage, tag, index: self.sources.len() as u32, avoids_byte_rows };
         self.sources.push(source);
         source
@@ -387,7 +434,9 @@ impl<'a> VectorSearch<'a> {
                 let norms = if kind.has_norms() { Some(source.read_norms(&blocks)?) } else { None };
                 let run = BlockRun { source, blocks, form_index, norms, masks_start, match_count };
                 // Reading one byte row costs about as much as scanning one block.
-                if kind.has_scannable_codes() && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
+                if kind.has_scannable_codes()
+                    && (source.avoids_byte_rows || match_count > run.blocks.len() + RUN_COST_IN_ROWS)
+                {
                     self.code_stage.push_run(run);
                     return Ok(());
                 }
@@ -403,6 +452,15 @@ impl<'a> VectorSearch<'a> {
         }
         block_masks.truncate(masks_start);
         Ok(())
+    }
+}
+
+/// Returns the score that a bound of [`query`] stands for.
+fn convert_bound(metric: Metric, bound: f32) -> f64 {
+    match metric {
+        Metric::Cosine => f64::from(bound) + 1.0,
+        Metric::Dot => bound.into(),
+        Metric::L2 => 2.0 * f64::from(bound),
     }
 }
 

@@ -20,9 +20,6 @@ use crate::space::{VectorSpace, compute_dot_product, compute_squared_norm};
 /// with a probability of 2.3%, and a better row much less often.
 pub(super) const CODE_MARGIN: f32 = 2.0;
 
-/// The margin of a lower bound from a code. It is larger, because the best estimates tend to be those that are too high.
-pub(super) const CODE_LOWER_MARGIN: f32 = 3.0;
-
 /// The margin that the worse half of the best rows keeps: each is missed with a probability of at most 8%.
 const MIN_CODE_MARGIN: f32 = 1.4;
 
@@ -46,8 +43,8 @@ pub(super) struct ListForm {
 pub(super) struct Bounds {
     /// The upper bounds from a 1-bit and a 2-bit code.
     code_uppers: [ScoreFormula; 2],
-    /// The distance between the bounds from a 2-bit code, for a row of norm 1.
-    code_interval: f32,
+    /// The standard deviation of the error of a 2-bit code, for a row of norm 1.
+    pub code_deviation: f32,
     /// The bounds from a byte row.
     pub byte_upper: ScoreFormula,
     pub byte_lower: ScoreFormula,
@@ -56,14 +53,6 @@ pub(super) struct Bounds {
 }
 
 impl Bounds {
-    /// Returns the lower bound of a row whose 2-bit code has `upper_bound`. The byte row's bounds add the rounding errors.
-    #[inline(always)]
-    pub fn compute_code_lower(&self, upper_bound: f32, norm: f32) -> f32 {
-        upper_bound
-            - self.code_interval * norm
-            - (self.byte_upper.evaluate(0, norm) - self.byte_lower.evaluate(0, norm))
-    }
-
     pub fn get_code_upper(&self, width: CodeWidth) -> ScoreFormula {
         self.code_uppers[width as usize - 1]
     }
@@ -190,8 +179,7 @@ impl QueryForms {
         let byte_margin = BYTE_MARGIN * byte_variance.sqrt() as f32;
         self.bounds.push(Bounds {
             code_uppers,
-            code_interval: (CODE_MARGIN + CODE_LOWER_MARGIN) * get_code_model(CodeWidth::TwoBits).error * norm
-                / root_length,
+            code_deviation: get_code_model(CodeWidth::TwoBits).error * norm / root_length,
             byte_upper: create_bound(step * row_step, 0.0, byte_margin, 1.0),
             byte_lower: create_bound(step * row_step, 0.0, byte_margin, -1.0),
             byte_bias: component_sum * i32::from(BYTE_BIAS),

@@ -67,6 +67,13 @@ impl RowMask<'_> {
         Ok(())
     }
 
+    /// Returns how many of `rows` match. `rows` start at or after `first_row`.
+    #[inline(always)]
+    pub fn count_matches(&self, rows: &Range<u32>) -> usize {
+        let starts = (rows.start as usize..rows.end as usize).step_by(64);
+        starts.map(|start| self.read_clipped_word(start, rows).count_ones() as usize).sum()
+    }
+
     /// Returns about how many of `rows` match, judged by a sample. `rows` start at or after `first_row`.
     #[inline(always)]
     pub fn estimate_match_count(&self, rows: &Range<u32>) -> usize {

@@ -40,7 +40,7 @@ pub(super) struct Source<'a> {
     pub tag: u32,
     /// Its index among the sources of the search.
     pub index: u32,
-    /// See [`SegmentVectors::avoids_byte_rows`].
+    /// Whether it is a segment in a pass of a [`super::DocumentRanking`].
     pub avoids_byte_rows: bool,
 }
 

@@ -9,12 +9,11 @@ use super::format::{
     Footer, GROUP_ROWS, Layout, ListLocation, ListRecord, Partition, PartitionKind, encode_metric, get_row_bytes,
 };
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
-use crate::lists::{Lists, count_low_slices, stores_codes};
+use crate::lists::{Lists, count_low_slices};
 use crate::space::VectorSpace;
 
-/// Without byte rows, each candidate of lists costs the scan of a whole block of codes. Up to this many rows, all codes
-/// are scanned instead, which needs no lists in memory.
-const MAX_ROWS_WITHOUT_LISTS: usize = 16_384;
+/// Up to this size, one read of all vectors of a range costs less than that of its codes and then of some vectors.
+const MAX_EXACTLY_SCORED_BYTES: usize = 96 << 10;
 
 /// The vectors of a segment, read from its section on demand.
 // The fields that every search reads come first, to share two cache lines.
@@ -81,6 +80,9 @@ impl SegmentVectors {
         check_field("footer offset", footer_offset, layout.footer)?;
         section.slice(0, footer.row_count as usize * get_row_bytes(&space))?.set_priority(Priority::Medium);
         if count_low_slices(space.padded_dimensions) == 0 {
+            section
+                .slice(layout.two_bit_codes, layout.one_bit_codes - layout.two_bit_codes)?
+                .set_priority(Priority::Elevated);
             section.slice(layout.one_bit_codes, layout.norms - layout.one_bit_codes)?.set_priority(Priority::Medium);
         }
         let only_kind = (partitions.len() == 1).then(|| PartitionKind::decode(partitions[0].kind_tag));
@@ -109,18 +111,19 @@ impl SegmentVectors {
     pub fn read_scanned_parts(&self, mut rows: Range<u32>) -> bool {
         let mut is_loaded = true;
         while !rows.is_empty() && rows.end <= self.row_count {
-            let (mut kind, partition_end) = self.find_scanned_partition(rows.start, self.avoids_byte_rows());
-            let end = rows.end.min(partition_end);
-            let blocks = rows.start as usize / BLOCK_ROWS..(end as usize).div_ceil(BLOCK_ROWS);
-            match kind {
-                PartitionKind::Lists => is_loaded &= self.read_lists(rows.start).map(|lists| kind = lists.1).is_ok(),
-                PartitionKind::BytesOnly => {
-                    (rows.start..end).for_each(|row| is_loaded &= self.read_byte_row(row).is_ok())
-                }
-                _ => {}
+            let (mut kind, partition_end) = self.find_partition(rows.start);
+            let range = rows.start..rows.end.min(partition_end);
+            let blocks = range.start as usize / BLOCK_ROWS..(range.end as usize).div_ceil(BLOCK_ROWS);
+            rows.start = range.end;
+            if self.avoids_byte_rows() && self.is_scored_exactly(kind, &range) {
+                range.for_each(|row| is_loaded &= self.read_stored_vector(row).is_ok());
+                continue;
             }
-            if self.has_codes(rows.start) {
-                is_loaded &= self.read_codes(CodeWidth::TwoBits, &blocks).is_ok();
+            match kind {
+                PartitionKind::Lists => is_loaded &= self.read_lists(range.start).map(|lists| kind = lists.1).is_ok(),
+                PartitionKind::BytesOnly => range.for_each(|row| is_loaded &= self.read_byte_row(row).is_ok()),
+                PartitionKind::Exact => {}
+                _ => is_loaded &= self.read_codes(CodeWidth::TwoBits, &blocks).is_ok(),
             }
             if kind.has_norms() {
                 is_loaded &= self.read_norms(&blocks).is_ok();
@@ -128,12 +131,11 @@ impl SegmentVectors {
             if let PartitionKind::Centered(index) = kind {
                 is_loaded &= self.read_center(index).is_ok();
             }
-            rows.start = end;
         }
         is_loaded
     }
 
-    /// Returns whether a search bounds rows by their 2-bit codes, because each byte row would be a read of the disk.
+    /// Returns whether a [`crate::DocumentRanking`] should search it, because each byte row would be a read of the disk.
     #[inline(always)]
     pub fn avoids_byte_rows(&self) -> bool {
         self.space.is_quantized()
@@ -141,12 +143,10 @@ impl SegmentVectors {
             && self.section.exceeds_memory()
     }
 
-    /// Returns whether the existing `row` has a code that tells it from the other rows.
-    pub(crate) fn has_codes(&self, row: u32) -> bool {
-        match self.find_partition(row).0 {
-            PartitionKind::Lists => stores_codes(self.version as u32, self.space.padded_dimensions, usize::MAX),
-            kind => kind.has_scannable_codes(),
-        }
+    /// Returns whether a [`crate::DocumentRanking`] scores all vectors of `rows`, which lie in one partition of `kind`.
+    #[inline(always)]
+    pub(crate) fn is_scored_exactly(&self, kind: PartitionKind, rows: &Range<u32>) -> bool {
+        kind == PartitionKind::BytesOnly || rows.len() * self.space.get_stored_bytes() <= MAX_EXACTLY_SCORED_BYTES
     }
 
     /// Returns the space of the vectors.
@@ -249,19 +249,6 @@ impl SegmentVectors {
         let (length, has_biases) = (self.space.padded_dimensions, kind.has_biases(self.space.metric));
         let read_lists = || Lists::read(&self.section, location.offset, location.record.counts, length, has_biases);
         Ok((location.rows.start, kind, (self.version > FormatVersion::V1).then(read_lists).transpose()?))
-    }
-
-    /// Like [`Self::find_partition`], but with `prefers_codes`, returns the kind of the codes in place of short lists.
-    #[inline(always)]
-    pub(crate) fn find_scanned_partition(&self, row: u32, prefers_codes: bool) -> (PartitionKind, u32) {
-        let (kind, end_row) = self.find_partition(row);
-        if prefers_codes && kind == PartitionKind::Lists && self.has_codes(row) {
-            let location = self.locate_lists(row);
-            if location.rows.len() <= MAX_ROWS_WITHOUT_LISTS {
-                return (PartitionKind::decode(location.record.kind_tag), end_row);
-            }
-        }
-        (kind, end_row)
     }
 
     fn locate_lists(&self, row: u32) -> &ListLocation {

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use raftsearch_blockfile::{BlockCache, BlockFile, BlockFileWriter, BlockReader, Section};
+use raftsearch_blockfile::Section;
 use raftsearch_model::{FormatVersion, Metric};
 use raftsearch_vector::{
-    MemtableVectors, RowFilter, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit, VectorSearch,
-    VectorSpace,
+    DocumentRanking, MemtableVectors, RowFilter, SearchCounters, SegmentVectors, SegmentVectorsWriter, VectorHit,
+    VectorSearch, VectorSpace,
 };
 
 pub const ALL_METRICS: [Metric; 3] = [Metric::Cosine, Metric::Dot, Metric::L2];
@@ -54,24 +54,8 @@ pub struct Request<'a> {
 
 impl Fixture {
     pub fn new(space: VectorSpace, rows: Vec<Row>, tenant_size: usize) -> Self {
-        Self::create(space, rows, tenant_size, Section::from_bytes)
-    }
-
-    /// Returns a fixture whose segment is a file that exceeds the memory.
-    pub fn create_on_disk(space: VectorSpace, rows: Vec<Row>, tenant_size: usize) -> Self {
-        Self::create(space, rows, tenant_size, |bytes| {
-            let (host, cache) = (raftsearch_simulation::Simulation::new(0).add_host("host"), BlockCache::default());
-            let mut writer = BlockFileWriter::new(host.start().disk.create_file("/file".as_ref()).unwrap());
-            writer.write_section("vectors", &bytes).unwrap();
-            cache.set_memory_bytes(0);
-            let file = BlockFile::new(BlockReader::open("file", writer.finish().unwrap().0).unwrap(), &cache);
-            file.get_section("vectors").unwrap()
-        })
-    }
-
-    fn create(space: VectorSpace, rows: Vec<Row>, tenant_size: usize, store: fn(Vec<u8>) -> Section) -> Self {
         let (segment_rows, memtable_rows) = rows.split_at(rows.len() * 3 / 4);
-        let section = store(write_section(space, segment_rows, tenant_size));
+        let section = Section::from_bytes(write_section(space, segment_rows, tenant_size));
         let memtable = MemtableVectors::new(space);
         for (index, row) in memtable_rows.iter().enumerate() {
             assert_eq!(memtable.push_row(row.as_deref().map(Into::into)) as usize, index);
@@ -94,26 +78,63 @@ impl Fixture {
         exact: bool,
         filter: Option<RowFilter>,
     ) -> (Vec<VectorHit>, SearchCounters) {
-        let boundary = self.segment.get_row_count();
-        let segment_rows = request.rows.start.min(boundary)..request.rows.end.min(boundary);
-        // The bits beyond the rows stay set, because the search must ignore them.
-        let mut mask = vec![u64::MAX; segment_rows.len().div_ceil(64)];
-        for (bit, row) in segment_rows.clone().enumerate() {
-            mask[bit / 64] ^= u64::from(!request.is_matching[row as usize]) << (bit % 64);
-        }
-        let mask = request.is_matching.contains(&false).then_some(&mask[..]);
+        let masks = self.create_masks(request);
         let mut search = VectorSearch::new(self.space, request.query, request.limit, exact);
         if self.prefers_lists {
             search.prefer_lists();
         }
         filter.inspect(|&filter| search.set_row_filter(filter));
-        search.add_segment(SEGMENT, &self.segment, segment_rows, mask).unwrap();
-        let mut mask = vec![0; (self.rows.len() - boundary as usize).div_ceil(64)];
-        for row in request.rows.clone().filter(|&row| row >= boundary && request.is_matching[row as usize]) {
-            mask[(row - boundary) as usize / 64] |= 1 << ((row - boundary) % 64);
-        }
-        search.add_memtable(MEMTABLE, &self.memtable, &mask).unwrap();
+        self.add_sources(&mut search, request, &masks);
         search.finish_with_counters().unwrap()
+    }
+
+    /// Ranks documents of `rows_per_document` adjacent rows by estimates. A hit has the first row of its document.
+    /// Also returns the number of scored documents.
+    pub fn rank_by_estimates(&self, request: &Request, rows_per_document: u32) -> (Vec<VectorHit>, usize) {
+        let (masks, mut scored_count) = (self.create_masks(request), 0);
+        let mut ranking = DocumentRanking::new(self.space, request.query, request.limit, (request.limit, 1.0), 1);
+        while let Some(mut search) = ranking.begin_pass() {
+            self.add_sources(&mut search, request, &masks);
+            let mut estimates = search.finish_with_estimates().unwrap();
+            estimates.rows.iter_mut().for_each(|estimate| estimate.row -= estimate.row % rows_per_document);
+            let score_batch = |hits: &mut [VectorHit]| {
+                scored_count += hits.len();
+                for hit in hits {
+                    let rows = &self.rows[self.get_row_index(hit.source, hit.row)..][..rows_per_document as usize];
+                    let scores = rows.iter().flatten().map(|vector| self.space.compute_score(request.query, vector));
+                    hit.score = scores.fold(hit.score, f64::max);
+                }
+                Ok::<_, ()>(())
+            };
+            ranking.score_documents(estimates, score_batch).unwrap();
+        }
+        (ranking.finish(), scored_count)
+    }
+
+    fn get_segment_rows(&self, request: &Request) -> Range<u32> {
+        let boundary = self.segment.get_row_count();
+        request.rows.start.min(boundary)..request.rows.end.min(boundary)
+    }
+
+    /// Returns the masks of the segment and of the memtable.
+    fn create_masks(&self, request: &Request) -> [Vec<u64>; 2] {
+        let (boundary, segment_rows) = (self.segment.get_row_count(), self.get_segment_rows(request));
+        // The bits beyond the rows stay set, because the search must ignore them.
+        let mut segment_mask = vec![u64::MAX; segment_rows.len().div_ceil(64)];
+        for (bit, row) in segment_rows.enumerate() {
+            segment_mask[bit / 64] ^= u64::from(!request.is_matching[row as usize]) << (bit % 64);
+        }
+        let mut memtable_mask = vec![0; (self.rows.len() - boundary as usize).div_ceil(64)];
+        for row in request.rows.clone().filter(|&row| row >= boundary && request.is_matching[row as usize]) {
+            memtable_mask[(row - boundary) as usize / 64] |= 1 << ((row - boundary) % 64);
+        }
+        [segment_mask, memtable_mask]
+    }
+
+    fn add_sources<'a>(&'a self, search: &mut VectorSearch<'a>, request: &Request, masks: &'a [Vec<u64>; 2]) {
+        let mask = request.is_matching.contains(&false).then_some(&masks[0][..]);
+        search.add_segment(SEGMENT, &self.segment, self.get_segment_rows(request), mask).unwrap();
+        search.add_memtable(MEMTABLE, &self.memtable, &masks[1]).unwrap();
     }
 
     /// Returns the best hits and their ties by brute force.

@@ -1,6 +1,7 @@
 //! Compares searches through the public interface with brute force.
 
 mod distributions;
+mod estimates;
 mod fixture;
 mod format;
 mod lists;

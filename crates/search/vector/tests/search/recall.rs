@@ -63,24 +63,6 @@ fn recall_holds_at_many_dimensions() {
 }
 
 #[test]
-fn recall_holds_without_byte_rows_where_segments_exceed_the_memory() {
-    for distribution in ALL_DISTRIBUTIONS {
-        let mut generator = Generator::new(distribution, 192, 4);
-        let rows = generator.generate_rows(8000);
-        for metric in ALL_METRICS {
-            // The first tenant has lists, and the second only codes.
-            let fixture = Fixture::create_on_disk(VectorSpace::new(192, metric), rows.clone(), 5000);
-            let results = [1.0, 0.3, 0.01].map(|selectivity| measure_searches(&fixture, &mut generator, selectivity));
-            println!("{distribution:?}, {metric:?}: recalls and vectors read {results:.3?}");
-            assert!(results.iter().all(|&(recall, _)| recall >= 0.97), "{distribution:?}, {metric:?}: {results:?}");
-            let query = &generator.generate_vector();
-            let request = Request { query, limit: 10, rows: 0..6000, is_matching: &[true; 8000] };
-            assert_eq!(fixture.run_search(&request, false).1.byte_row_count, 0, "{distribution:?}, {metric:?}");
-        }
-    }
-}
-
-#[test]
 fn most_rows_are_rejected_by_their_codes() {
     use Distribution::*;
     let cases = [(Uniform, Metric::Cosine), (Clustered, Metric::Dot), (Offset, Metric::Cosine), (Offset, Metric::L2)];
