@@ -97,29 +97,31 @@ pub(crate) struct RunOptions {
 #[derive(Debug, Args)]
 #[command(next_help_heading = "Corpus")]
 pub(crate) struct CorpusOptions {
-    /// helpdesk, single-tenant or uniform.
+    /// helpdesk, single-tenant, uniform or growth. The last changes the defaults to 768 dimensions, f16, base64 and
+    /// `tenant` routing.
     #[arg(long, default_value = "helpdesk")]
     pub workload: CorpusKind,
     /// The number of documents that are loaded.
     #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u64).range(1..=1 << 40))]
     pub documents: u64,
-    /// The number of tenants [default: 9000, or 1 for single-tenant].
+    /// The number of tenants [default: 9000; 1 for single-tenant; one per 1,000 documents for growth].
     #[arg(long, value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub tenants: Option<u32>,
     /// The length of every vector.
     #[arg(long, default_value_t = 64, value_parser = value_parser!(u32).range(1..=4096))]
+    #[arg(default_value_if("workload", "growth", "768"))]
     pub dimensions: u32,
     /// The type in which vectors are stored: f32, f16 or int8.
     // At 768 dimensions, `f16` saves 30% and `int8` 45% of the segment bytes. They are off because `f16` rounds
     // irreversibly and `int8` takes only integers. Turn one on if memory or disk space is the limit, and the embeddings
     // fit the type. See journal/design/vector-types.md.
-    #[arg(long, default_value = "f32")]
+    #[arg(long, default_value = "f32", default_value_if("workload", "growth", "f16"))]
     pub vector_type: VectorType,
     /// The form in which vectors are sent: array, base64 or typed_base64.
     // At 768 dimensions, base64 cut the CPU time of loading a document from 143 to 111 µs. It is off because it needs
     // cluster version 4. Turn it on to measure what the clients send to such a cluster. See
     // journal/design/vector-types.md.
-    #[arg(long, default_value = "array")]
+    #[arg(long, default_value = "array", default_value_if("workload", "growth", "base64"))]
     pub vector_encoding: VectorEncoding,
     /// The seed of all documents, searches and writes.
     #[arg(long, default_value_t = 1)]
@@ -153,7 +155,7 @@ pub(crate) struct CollectionOptions {
     // `tenant` cut the CPU time of a search on 30 nodes from 6.4 to 3.7 ms. It is off because shards do not split as
     // tenants grow, and a busy tenant loads few nodes. Turn it on for many small tenants on more nodes than replicas.
     // See journal/design/tenant-ranges.md.
-    #[arg(long, default_value_t)]
+    #[arg(long, default_value_t, default_value_if("workload", "growth", "tenant"))]
     pub routing: raftsearch_model::Routing,
     /// Load the documents in the order of their tenants, as a sorted file has them.
     #[arg(long)]
@@ -242,6 +244,9 @@ pub(crate) struct TrafficOptions {
     /// import (documents of a new tenant). Alone: wait (until every replica is ready).
     #[arg(long, value_delimiter = ',', value_name = "EVENT")]
     pub events: Vec<Event>,
+    /// The documents per second of an `import` event [default: as many as the cluster takes].
+    #[arg(long, value_parser = parse_positive)]
+    pub import_rate: Option<f64>,
     /// Send traffic only to tenants with MIN to MAX documents, to measure their CPU time per search.
     #[arg(long, value_name = "MIN-MAX", value_parser = parse_size_range)]
     pub tenant_sizes: Option<(u64, u64)>,

@@ -2,7 +2,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -12,11 +13,13 @@ use raftsearch_workload::{Corpus, TenantIndex, Write};
 use crate::arguments::{RunOptions, Share};
 use crate::http::Endpoints;
 use crate::reindexing::Generations;
-use crate::report::Checks;
+use crate::report::{Checks, ClassMinutes};
 use crate::verification::Sample;
 use crate::write_log::WriteLog;
 
 const TOKENS_PER_AGENT: usize = 3;
+/// See [`Corpus::get_search_index`].
+const SEARCH_PERIOD: Duration = Duration::from_secs(300);
 
 pub(crate) struct Driver {
     pub options: RunOptions,
@@ -28,6 +31,10 @@ pub(crate) struct Driver {
     pub generations: Generations,
     pub write_log: WriteLog,
     pub checks: Mutex<Checks>,
+    pub classes: Mutex<ClassMinutes>,
+    /// The number of phases that have begun.
+    pub phase_count: AtomicUsize,
+    start_time: Instant,
     pub samples: Mutex<Vec<Sample>>,
     pub next_search_index: AtomicU64,
     pub next_write_index: AtomicU64,
@@ -69,6 +76,9 @@ impl Driver {
             generations: Generations::default(),
             write_log: WriteLog::new(options.corpus.documents),
             checks: Mutex::default(),
+            classes: Mutex::default(),
+            phase_count: AtomicUsize::new(0),
+            start_time: Instant::now(),
             samples: Mutex::default(),
             next_search_index: AtomicU64::new(0),
             next_write_index: AtomicU64::new(0),
@@ -87,8 +97,9 @@ impl Driver {
 
     /// Returns the index of this instance's next search. `traffic_fraction` must not be 0.
     pub fn take_search_index(&self) -> u64 {
+        let period = self.start_time.elapsed().as_secs() / SEARCH_PERIOD.as_secs();
         loop {
-            let index = self.next_search_index.fetch_add(1, Relaxed);
+            let index = self.corpus.get_search_index(period, self.next_search_index.fetch_add(1, Relaxed));
             if self.is_tenant_driven(self.corpus.get_search_tenant(index)) {
                 return index;
             }

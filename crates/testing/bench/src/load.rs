@@ -11,7 +11,7 @@ use hyper::Method;
 use raftsearch_model::json::{decode_bulk_response, encode_bulk_line_as};
 use raftsearch_model::limits::MAX_BODY_BYTES;
 use raftsearch_model::{Change, DocumentKey, ErrorCode, Operation};
-use raftsearch_workload::Corpus;
+use raftsearch_workload::{Corpus, CorpusKind};
 use serde::Deserialize;
 
 use crate::driver::Driver;
@@ -25,6 +25,9 @@ const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 const TYPICAL_LINE_BYTES: usize = 650;
 const TYPICAL_COMPONENT_BYTES: usize = 13;
+const TYPICAL_CHUNK_COUNT: usize = 3;
+/// The documents per request of an import with `--import-rate`.
+const PACED_BATCH_SIZE: u64 = 100;
 const IMPORT_TENANT: &str = "imported";
 /// Keeps an import to one of the driver's threads.
 static IMPORT_GENERATOR: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
@@ -77,7 +80,8 @@ impl Driver {
     }
 
     fn estimate_line_bytes(&self) -> usize {
-        TYPICAL_LINE_BYTES + TYPICAL_COMPONENT_BYTES * self.corpus.get_spec().dimensions
+        let vector_count = if self.corpus.get_spec().kind == CorpusKind::Growth { TYPICAL_CHUNK_COUNT } else { 1 };
+        TYPICAL_LINE_BYTES + TYPICAL_COMPONENT_BYTES * self.corpus.get_spec().dimensions * vector_count
     }
 
     async fn send_batches(
@@ -86,11 +90,20 @@ impl Driver {
         positions: Range<u64>,
         recorder: &Arc<Recorder>,
     ) -> Result<()> {
-        let batch_size =
-            self.options.collection.batch_size.min((MAX_BODY_BYTES / 2 / self.estimate_line_bytes()) as u64);
+        let (rate, start_time) = (self.options.traffic.import_rate.filter(|_| source.is_paced), Instant::now());
+        let batch_size = (rate.map_or(self.options.collection.batch_size, |_| PACED_BATCH_SIZE))
+            .min((MAX_BODY_BYTES / 2 / self.estimate_line_bytes()) as u64);
         let batches =
             positions.clone().step_by(batch_size as usize).map(|start| start..positions.end.min(start + batch_size));
+        let wait_until_due = async |batch: Range<u64>| {
+            if let Some(rate) = rate {
+                let delay = Duration::from_secs_f64((batch.start - positions.start) as f64 / rate);
+                tokio::time::sleep_until((start_time + delay).into()).await;
+            }
+            batch
+        };
         stream::iter(batches)
+            .then(wait_until_due)
             .map(|batch| tokio::spawn(self.clone().send_batch(source, batch, recorder.clone())))
             .buffer_unordered(self.options.collection.load_concurrency)
             .map(|result| result?)

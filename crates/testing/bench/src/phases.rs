@@ -55,6 +55,7 @@ pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut ImpairedClust
         driver.report_violation(INCOMPLETE_CHECK, format!("{error:#}"));
     }
     report.checks = std::mem::take(&mut driver.checks.lock());
+    report.classes = std::mem::take(&mut driver.classes.lock());
     Ok(report)
 }
 

@@ -9,13 +9,14 @@ use indicatif::{ProgressBar, ProgressStyle};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
+use raftsearch_workload::TENANT_CLASSES;
 use tokio::sync::Notify;
 
 use crate::administration::POLL_INTERVAL;
 use crate::driver::Driver;
 use crate::http::Failure;
 use crate::monitor::Monitor;
-use crate::report::{CPU_METRIC, EventRecord, PhaseReport, RequestKind, Second};
+use crate::report::{CPU_METRIC, ClassSlot, EventRecord, PhaseReport, RequestKind, Second};
 
 /// A node that uses less than this fraction of a core has no background work.
 const IDLE_CORES: f64 = 0.2;
@@ -40,10 +41,13 @@ pub(crate) enum PhaseLength {
 
 pub(crate) struct Recorder {
     pub start: Instant,
+    /// The index among the phases of the run.
+    phase_index: usize,
     length: PhaseLength,
     phase: Mutex<PhaseReport>,
     progress: ProgressBar,
-    search_count: AtomicU64,
+    /// By class of tenants. Without classes, only the first counts.
+    search_counts: [AtomicU64; TENANT_CLASSES.len()],
     /// Every how many searches one is a sample; `None` if none is.
     sample_interval: Option<u64>,
     finished: Notify,
@@ -59,7 +63,7 @@ impl Recorder {
         let runtime = tokio::runtime::Handle::current();
         let monitor = runtime.block_on(Monitor::start(driver.clone()));
         let cpu_before = get_cpu_seconds()?;
-        let recorder = Arc::new(Self::new(&plan, driver.traffic_fraction)?);
+        let recorder = Arc::new(Self::new(&plan, driver.phase_count.fetch_add(1, Relaxed), driver.traffic_fraction)?);
         let sampler = runtime.spawn(recorder.clone().sample_every_second(monitor));
         let result = body(&recorder);
         let duration = match plan.length {
@@ -78,7 +82,7 @@ impl Recorder {
         Ok(phase)
     }
 
-    fn new(plan: &PhasePlan, traffic_fraction: f64) -> Result<Self> {
+    fn new(plan: &PhasePlan, phase_index: usize, traffic_fraction: f64) -> Result<Self> {
         let (progress_length, expected_searches) = match plan.length {
             PhaseLength::Documents(count) => (count, 0.0),
             PhaseLength::Time(duration) => {
@@ -95,10 +99,11 @@ impl Recorder {
         };
         Ok(Self {
             start: Instant::now(),
+            phase_index,
             length: plan.length,
             phase: Mutex::new(phase),
             progress: ProgressBar::new(progress_length).with_style(style.progress_chars("=> ")).with_prefix(plan.name),
-            search_count: AtomicU64::new(0),
+            search_counts: Default::default(),
             sample_interval: (expected_searches as u64).checked_div(plan.sample_count).map(|interval| interval.max(1)),
             finished: Notify::new(),
         })
@@ -134,10 +139,17 @@ impl Recorder {
         }
     }
 
-    /// Counts a search, and returns its number among the samples if it is one.
-    pub fn select_sample(&self) -> Option<u64> {
-        let (number, interval) = (self.search_count.fetch_add(1, Relaxed), self.sample_interval?);
+    /// Counts a search, and returns its number among the samples if it is one. Each `class` gets about as many.
+    pub fn select_sample(&self, class: Option<usize>) -> Option<u64> {
+        let number = self.search_counts[class.unwrap_or(0)].fetch_add(1, Relaxed);
+        let factor = class.map_or(1.0, |class| TENANT_CLASSES[class].search_share * TENANT_CLASSES.len() as f64);
+        let interval = (self.sample_interval? as f64 * factor).ceil() as u64;
         number.is_multiple_of(interval).then_some(number / interval)
+    }
+
+    /// Returns the slot of a search of `class` that was due at `scheduled`.
+    pub fn get_class_slot(&self, class: usize, scheduled: Instant) -> ClassSlot {
+        ClassSlot { phase: self.phase_index, class, minute: self.get_second(scheduled) / 60 }
     }
 
     fn get_second(&self, time: Instant) -> usize {

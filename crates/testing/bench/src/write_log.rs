@@ -4,29 +4,34 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
-use raftsearch_model::{Change, Document, LogIndex};
+use raftsearch_model::{Change, Document, LogIndex, merge_chunks};
 use raftsearch_workload::{Corpus, Write, WriteKind};
 
 const PARTITION_COUNT: u64 = 256;
 
 /// A live version of a document.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct State {
     /// 0 for the loaded version, whose log index is not recorded.
     pub version: LogIndex,
     pub revision: u64,
     /// The index of the last patch since the put. Every patch sets the same fields.
     patch: Option<u64>,
+    /// The indexes of the writes that have added a chunk since the put.
+    chunk_writes: Vec<u64>,
 }
 
 impl State {
-    pub const LOADED: Self = Self { version: 0, revision: 0, patch: None };
+    pub const LOADED: Self = Self { version: 0, revision: 0, patch: None, chunk_writes: Vec::new() };
 
     pub fn generate_document(&self, corpus: &Corpus, index: u64) -> Document {
         let mut content = corpus.generate_revision(index, self.revision);
-        let patch = self.patch.map(|patch| corpus.generate_operation(&corpus.generate_write(patch)).change);
-        if let Some(Change::Patch(patch)) = patch {
+        for &write_index in self.patch.iter().chain(&self.chunk_writes) {
+            let Change::Patch(patch) = corpus.generate_operation(&corpus.generate_write(write_index)).change else {
+                unreachable!("write {write_index} is a patch")
+            };
             content.metadata = content.metadata.merge_patch(&patch.metadata);
+            content.chunks = merge_chunks(content.chunks, patch.chunks, &[]);
         }
         Document { key: corpus.get_key(index), version: self.version, content }
     }
@@ -136,15 +141,19 @@ impl WriteLog {
     /// Returns each state of `document` with the log index from which it holds, oldest first. `None` is absence.
     pub fn list_states(&self, document: u64) -> Vec<(LogIndex, Option<State>)> {
         let mut state = (document < self.loaded_count).then_some(State::LOADED);
-        let mut states = vec![(0, state)];
+        let mut states = vec![(0, state.clone())];
         for write in self.lock_partition(document).get(&document).iter().flat_map(|log| &log.acknowledgements) {
             let version = write.version;
             state = match (write.kind, write.revision) {
-                (_, Some(revision)) => Some(State { version, revision, patch: None }),
+                (_, Some(revision)) => Some(State { version, revision, ..State::LOADED }),
                 (WriteKind::Patch, _) => state.map(|state| State { version, patch: Some(write.write_index), ..state }),
+                (WriteKind::AddChunk, _) => state.map(|mut state| {
+                    state.chunk_writes.push(write.write_index);
+                    State { version, ..state }
+                }),
                 _ => None,
             };
-            states.push((version, state));
+            states.push((version, state.clone()));
         }
         states
     }
@@ -185,8 +194,8 @@ mod tests {
         acknowledge(&write_log, 0, WriteKind::Delete, 30);
         acknowledge(&write_log, 1, WriteKind::Patch, 20);
         acknowledge(&write_log, 2, WriteKind::Replace, 10);
-        let replaced = State { version: 10, revision: 3, patch: None };
-        let patched = State { version: 20, patch: Some(1), ..replaced };
+        let replaced = State { version: 10, revision: 3, ..State::LOADED };
+        let patched = State { version: 20, patch: Some(1), ..replaced.clone() };
         assert_eq!(
             write_log.list_states(0),
             [(0, Some(State::LOADED)), (10, Some(replaced)), (20, Some(patched)), (30, None)]

@@ -6,8 +6,9 @@ use std::str::FromStr;
 
 use raftsearch_model::{Content, DocumentKey, Metadata, Text, VectorType};
 
-use crate::embedding::normalize_vector;
-use crate::random::{Random, Stream, compute_harmonic_number};
+use crate::embedding::{normalize_vector, quantize_vector};
+use crate::growth::{Growth, TICKETS_PER_TENANT};
+use crate::random::{Random, Stream};
 use crate::vocabulary::{Vocabulary, WordRank};
 
 const DEFAULT_TENANT_COUNT: u32 = 9_000;
@@ -28,6 +29,8 @@ pub enum CorpusKind {
     SingleTenant,
     /// As `Helpdesk`, with vectors that are unstructured hashes of the id.
     Uniform,
+    /// Tickets with chunks, whose vectors resemble real embeddings, in the [`crate::TENANT_CLASSES`].
+    Growth,
 }
 
 impl fmt::Display for CorpusKind {
@@ -36,6 +39,7 @@ impl fmt::Display for CorpusKind {
             Self::Helpdesk => "helpdesk",
             Self::SingleTenant => "single-tenant",
             Self::Uniform => "uniform",
+            Self::Growth => "growth",
         })
     }
 }
@@ -44,10 +48,10 @@ impl FromStr for CorpusKind {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        [Self::Helpdesk, Self::SingleTenant, Self::Uniform]
+        [Self::Helpdesk, Self::SingleTenant, Self::Uniform, Self::Growth]
             .into_iter()
             .find(|kind| kind.to_string() == name)
-            .ok_or_else(|| format!("workload \"{name}\" is not one of helpdesk, single-tenant and uniform"))
+            .ok_or_else(|| format!("workload \"{name}\" is not one of helpdesk, single-tenant, uniform and growth"))
     }
 }
 
@@ -69,10 +73,15 @@ pub struct CorpusSpec {
 }
 
 impl CorpusSpec {
-    /// Returns the standard corpus of `kind`: 64 dimensions, seed 1, and 9,000 tenants or one.
+    /// Returns the standard corpus of `kind`, with seed 1. That of `growth` has 768 `f16` dimensions and a tenant for each
+    /// 1,000 documents. The others have 64 `f32` dimensions, and 9,000 tenants or one.
     pub fn new(kind: CorpusKind, document_count: u64) -> Self {
-        let tenant_count = if kind == CorpusKind::SingleTenant { 1 } else { DEFAULT_TENANT_COUNT };
-        Self { kind, document_count, tenant_count, dimensions: 64, vector_type: VectorType::F32, seed: 1 }
+        let (tenant_count, dimensions, vector_type) = match kind {
+            CorpusKind::Helpdesk | CorpusKind::Uniform => (DEFAULT_TENANT_COUNT, 64, VectorType::F32),
+            CorpusKind::SingleTenant => (1, 64, VectorType::F32),
+            CorpusKind::Growth => (document_count.div_ceil(TICKETS_PER_TENANT) as u32, 768, VectorType::F16),
+        };
+        Self { kind, document_count, tenant_count, dimensions, vector_type, seed: 1 }
     }
 }
 
@@ -80,6 +89,7 @@ impl CorpusSpec {
 pub struct Corpus {
     pub(crate) spec: CorpusSpec,
     pub(crate) vocabulary: Vocabulary,
+    pub(crate) growth: Option<Growth>,
     /// For each tenant, the index after its last initial document.
     tenant_ends: Vec<u64>,
 }
@@ -88,15 +98,19 @@ impl Corpus {
     /// Builds the tables. Panics if `spec` has no documents or no tenants.
     pub fn new(spec: CorpusSpec) -> Self {
         assert!(spec.document_count > 0 && spec.tenant_count > 0, "{spec:?} has no documents or no tenants");
-        let total = compute_harmonic_number(spec.tenant_count);
-        let mut sum = 0.0;
-        let tenant_ends = (1..=spec.tenant_count)
-            .map(|rank| {
-                sum += 1.0 / f64::from(rank);
+        let growth = (spec.kind == CorpusKind::Growth).then(|| Growth::new(&spec));
+        let weights = match &growth {
+            Some(growth) => growth.list_tenant_weights(),
+            None => (1..=spec.tenant_count).map(|rank| 1.0 / f64::from(rank)).collect(),
+        };
+        let (total, mut sum) = (weights.iter().sum::<f64>(), 0.0);
+        let tenant_ends = (weights.iter())
+            .map(|weight| {
+                sum += weight;
                 (spec.document_count as f64 * (sum / total)).round() as u64
             })
             .collect();
-        Self { spec, vocabulary: Vocabulary::new(spec.seed), tenant_ends }
+        Self { spec, vocabulary: Vocabulary::new(spec.seed), growth, tenant_ends }
     }
 
     /// Returns the specification.
@@ -107,20 +121,7 @@ impl Corpus {
     /// Returns the index of the document that is loaded at `position`, which is below the document count. This
     /// permutation interleaves the tenants, as real traffic does.
     pub fn get_load_index(&self, position: u64) -> u64 {
-        let count = self.spec.document_count;
-        let mask = count.next_power_of_two() - 1;
-        let shift = mask.count_ones().div_ceil(2).max(1);
-        let mut index = position % count;
-        // Each round permutes `0..=mask`; repeating it until the result is in range permutes `0..count`.
-        loop {
-            for multiplier in [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb] {
-                index = index.wrapping_add(1).wrapping_mul(multiplier) & mask;
-                index ^= index >> shift;
-            }
-            if index < count {
-                return index;
-            }
-        }
+        permute_index(position, self.spec.document_count, 1)
     }
 
     /// Returns the tenant of the initial or inserted document `index`.
@@ -160,24 +161,27 @@ impl Corpus {
 
     /// Returns the content of `revision` of document `index`. Revision 0 is the first.
     pub fn generate_revision(&self, index: u64, revision: u64) -> Content {
-        let words = self.generate_words(index, revision);
         let mut random = self.create_random(Stream::Metadata, index).split(revision);
         let created_at = FIRST_CREATION_TIME + random.draw_below(CREATION_TIME_SPAN);
         let metadata = format!(r#"{{"created_at":{created_at},{}}}"#, draw_mutable_fields(&mut random));
-        Content {
-            text: Some(Text::Plain(self.vocabulary.join_words(&words))),
-            vector: Some(crate::embedding::quantize_vector(
-                self.generate_vector(index, revision, &words),
-                self.spec.vector_type,
-            )),
-            metadata: Metadata::from_stored_json(metadata),
-            chunks: Vec::new(),
+        let metadata = Metadata::from_stored_json(metadata);
+        if let Some(growth) = &self.growth {
+            return Content { metadata, chunks: self.generate_chunks(growth, index, revision), ..Content::default() };
         }
+        let words = self.generate_words(index, revision);
+        let vector = quantize_vector(self.generate_vector(index, revision, &words), self.spec.vector_type);
+        let text = Some(Text::Plain(self.vocabulary.join_words(&words)));
+        Content { text, vector: Some(vector), metadata, chunks: Vec::new() }
     }
 
     pub(crate) fn generate_words(&self, index: u64, revision: u64) -> Vec<WordRank> {
-        let topic_offset = self.create_random(Stream::Tenant, self.get_tenant(index).into()).draw_bits() as u32;
+        let topic_offset = self.get_topic_offset(self.get_tenant(index));
         self.vocabulary.draw_words(topic_offset, &mut self.create_random(Stream::Text, index).split(revision))
+    }
+
+    /// Returns the most frequent topic of `tenant`.
+    pub(crate) fn get_topic_offset(&self, tenant: TenantIndex) -> u32 {
+        self.create_random(Stream::Tenant, tenant.into()).draw_bits() as u32
     }
 
     pub(crate) fn generate_vector(&self, index: u64, revision: u64, words: &[WordRank]) -> Vec<f32> {
@@ -196,6 +200,23 @@ impl Corpus {
     pub(crate) fn get_hot_document(&self, tenant: TenantIndex, rank: u64) -> u64 {
         let offset = u128::from(rank) * PERMUTATION_PRIME % u128::from(self.get_tenant_size(tenant));
         self.get_tenant_range(tenant).start + offset as u64
+    }
+}
+
+/// Returns the image of `index` under the permutation of `0..count` that `key` selects.
+pub(crate) fn permute_index(index: u64, count: u64, key: u64) -> u64 {
+    let mask = count.next_power_of_two() - 1;
+    let shift = mask.count_ones().div_ceil(2).max(1);
+    let mut index = index % count;
+    // Each round permutes `0..=mask`; repeating it until the result is in range permutes `0..count`.
+    loop {
+        for multiplier in [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb] {
+            index = index.wrapping_add(key).wrapping_mul(multiplier) & mask;
+            index ^= index >> shift;
+        }
+        if index < count {
+            return index;
+        }
     }
 }
 

@@ -20,11 +20,14 @@
 
 mod corpus;
 mod embedding;
+mod growth;
 mod random;
+mod topic_model;
 mod traffic;
 mod vocabulary;
 
 pub use corpus::{Corpus, CorpusKind, CorpusSpec, TenantIndex};
 pub use embedding::embed_text;
+pub use growth::{TENANT_CLASSES, TenantClass};
 pub use random::Random;
 pub use traffic::{Search, Write, WriteKind};

@@ -102,6 +102,6 @@ impl ZipfTable {
     }
 }
 
-pub(crate) fn compute_harmonic_number(count: u32) -> f64 {
+fn compute_harmonic_number(count: u32) -> f64 {
     (1..=count).map(|rank| 1.0 / f64::from(rank)).sum()
 }

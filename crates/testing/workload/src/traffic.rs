@@ -3,6 +3,7 @@
 use raftsearch_model::{Change, Content, Filter, Metadata, Operation, Predicate, Scalar, SearchRequest};
 
 use crate::corpus::draw_mutable_fields;
+use crate::growth::Passage;
 use crate::random::{Random, Stream};
 use crate::vocabulary::WordRank;
 use crate::{Corpus, TenantIndex};
@@ -11,6 +12,7 @@ const FREQUENT_WORD_COUNT: WordRank = 30;
 const FREQUENT_WORD_KEEP_PERCENT: u64 = 20;
 const MAX_TERM_DRAWS: usize = 64;
 const FILTER_PERCENT: u64 = 30;
+const ADDED_CHUNK_PERCENT: u64 = 40;
 const KEY_ZIPF_EXPONENT: f64 = 0.99;
 /// The agents that are shared out by tenant size, besides the one that every tenant has.
 const PROPORTIONAL_AGENT_COUNT: u64 = 10_000;
@@ -37,6 +39,8 @@ pub enum WriteKind {
     Insert,
     /// Deletes a document (5%).
     Delete,
+    /// Adds a chunk. In `growth`, it is 40% of the writes, and the shares above apply to the others.
+    AddChunk,
 }
 
 /// A write, without its content.
@@ -62,7 +66,7 @@ impl Write {
         match self.kind {
             WriteKind::Replace => Some(self.index + 1),
             WriteKind::Insert => Some(0),
-            WriteKind::Patch | WriteKind::Delete => None,
+            WriteKind::Patch | WriteKind::Delete | WriteKind::AddChunk => None,
         }
     }
 }
@@ -75,13 +79,13 @@ impl Corpus {
 
     /// Returns the tenant of search `index` without generating the search.
     pub fn get_search_tenant(&self, index: u64) -> TenantIndex {
-        self.get_tenant(self.create_random(Stream::Search, index).draw_below(self.spec.document_count))
+        self.get_tenant(self.draw_searched_document(index, &mut self.create_random(Stream::Search, index)))
     }
 
-    /// Returns search `index`. A random initial document gives the tenant and the terms.
+    /// Returns search `index`. A random initial document gives the tenant, and except in `growth` the terms.
     pub fn generate_search(&self, index: u64) -> Search {
         let mut random = self.create_random(Stream::Search, index);
-        let document = random.draw_below(self.spec.document_count);
+        let document = self.draw_searched_document(index, &mut random);
         self.draw_search(document, &mut random)
     }
 
@@ -92,11 +96,17 @@ impl Corpus {
         self.draw_search(document, &mut random)
     }
 
-    /// Returns a search for `revision` of the document of `write`: some of its terms, and its own vector.
+    /// Returns a search for `revision` of the document of `write`: some of its terms, and its own vector or that of its first chunk.
     pub fn generate_follow_up(&self, write: &Write, revision: u64) -> Search {
-        let words = self.generate_words(write.document, revision);
+        let Passage { words, vector } = match &self.growth {
+            Some(growth) => self.generate_passages(growth, write.document, revision)(0),
+            None => {
+                let words = self.generate_words(write.document, revision);
+                Passage { vector: self.generate_vector(write.document, revision, &words), words }
+            }
+        };
         let terms = draw_terms(&words, &mut self.create_random(Stream::FollowUp, write.index));
-        let request = self.create_request(write.tenant, &terms, self.generate_vector(write.document, revision, &words));
+        let request = self.create_request(write.tenant, &terms, vector);
         Search { tenant: write.tenant, agent: write.agent, request }
     }
 
@@ -104,7 +114,9 @@ impl Corpus {
     pub fn generate_write(&self, index: u64) -> Write {
         let mut random = self.create_random(Stream::Write, index);
         let (tenant, agent) = self.get_owner(random.draw_below(self.spec.document_count));
+        let adds_chunk = self.growth.is_some() && random.draw_below(100) < ADDED_CHUNK_PERCENT;
         let kind = match random.draw_below(100) {
+            _ if adds_chunk => WriteKind::AddChunk,
             0..50 => WriteKind::Patch,
             50..80 => WriteKind::Replace,
             80..95 => WriteKind::Insert,
@@ -122,6 +134,9 @@ impl Corpus {
         let change = match write.get_revision() {
             Some(revision) => Change::Put(self.generate_revision(write.document, revision)),
             None if write.kind == WriteKind::Delete => Change::Delete,
+            None if let (WriteKind::AddChunk, Some(growth)) = (write.kind, &self.growth) => {
+                Change::Patch(Content { chunks: vec![self.generate_added_chunk(growth, write)], ..Content::default() })
+            }
             None => {
                 let fields = draw_mutable_fields(&mut self.create_random(Stream::Write, write.index).split(0));
                 Change::Patch(Content {
@@ -139,11 +154,25 @@ impl Corpus {
         (tenant, tenant as usize + (index * PROPORTIONAL_AGENT_COUNT / self.spec.document_count) as usize)
     }
 
+    fn draw_searched_document(&self, index: u64, random: &mut Random) -> u64 {
+        match &self.growth {
+            Some(growth) => self.draw_searched_ticket(growth, index, random),
+            None => random.draw_below(self.spec.document_count),
+        }
+    }
+
     fn draw_search(&self, document: u64, random: &mut Random) -> Search {
         let (tenant, agent) = self.get_owner(document);
-        let terms = draw_terms(&self.generate_words(document, 0), random);
-        let mut request =
-            self.create_request(tenant, &terms, self.vocabulary.embed_words(&terms, self.spec.dimensions));
+        let mut request = match &self.growth {
+            Some(growth) => {
+                let Passage { words, vector } = self.draw_passages(growth, tenant, random.clone().split(0))(0);
+                self.create_request(tenant, &draw_terms(&words, random), vector)
+            }
+            None => {
+                let terms = draw_terms(&self.generate_words(document, 0), random);
+                self.create_request(tenant, &terms, self.vocabulary.embed_words(&terms, self.spec.dimensions))
+            }
+        };
         request.filter = (random.draw_below(100) < FILTER_PERCENT).then(|| Filter::Condition {
             key: "status".to_owned(),
             predicate: Predicate::In(vec![Scalar::String("open".to_owned())]),

@@ -4,7 +4,7 @@ use crate::embedding::{Feature, embed_features};
 use crate::random::{Random, Stream, ZipfTable};
 
 const WORD_COUNT: u32 = 200_000;
-const TOPIC_COUNT: u32 = 2_000;
+pub(crate) const TOPIC_COUNT: u32 = 2_000;
 const TOPIC_WORD_COUNT: u32 = 200;
 const FIRST_TOPIC_WORD_RANK: u64 = 200;
 const TOPIC_WORD_RANK_COUNT: u64 = 50_000;
@@ -62,11 +62,23 @@ impl Vocabulary {
 
     /// Draws the words of one document of a tenant whose most frequent topic is `topic_offset`.
     pub(crate) fn draw_words(&self, topic_offset: u32, random: &mut Random) -> Vec<WordRank> {
-        let length =
-            (MEDIAN_LENGTH * (LENGTH_SIGMA * random.draw_normal()).exp()).round().clamp(MIN_LENGTH, MAX_LENGTH);
-        let topic = (topic_offset % TOPIC_COUNT + self.topic_table.draw_rank(random)) % TOPIC_COUNT;
+        let length = draw_length(MEDIAN_LENGTH, random);
+        self.draw_topic_words(self.draw_topic(topic_offset, random), length, random)
+    }
+
+    /// Draws about `median_length` words about `topic`.
+    pub(crate) fn draw_passage(&self, topic: u32, median_length: f64, random: &mut Random) -> Vec<WordRank> {
+        self.draw_topic_words(topic, draw_length(median_length, random), random)
+    }
+
+    /// Draws a topic of a tenant whose most frequent one is `topic_offset`.
+    pub(crate) fn draw_topic(&self, topic_offset: u32, random: &mut Random) -> u32 {
+        (topic_offset % TOPIC_COUNT + self.topic_table.draw_rank(random)) % TOPIC_COUNT
+    }
+
+    fn draw_topic_words(&self, topic: u32, length: usize, random: &mut Random) -> Vec<WordRank> {
         let topic_words = &self.topic_words[(topic * TOPIC_WORD_COUNT) as usize..];
-        (0..length as usize)
+        (0..length)
             .map(|_| {
                 if random.draw_below(100) < TOPIC_WORD_PERCENT {
                     topic_words[self.topic_word_table.draw_rank(random) as usize]
@@ -90,6 +102,10 @@ impl Vocabulary {
     pub(crate) fn embed_words(&self, ranks: &[WordRank], dimensions: usize) -> Vec<f32> {
         embed_features(ranks.iter().map(|&rank| self.words[rank as usize].feature), dimensions)
     }
+}
+
+fn draw_length(median_length: f64, random: &mut Random) -> usize {
+    (median_length * (LENGTH_SIGMA * random.draw_normal()).exp()).round().clamp(MIN_LENGTH, MAX_LENGTH) as usize
 }
 
 /// Spells `rank` in bijective base 100, one consonant-vowel syllable per digit, and adds up to two consonants. The

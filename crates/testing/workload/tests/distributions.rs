@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use raftsearch_model::{Content, Text};
-use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec, WriteKind, embed_text};
+use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec, TENANT_CLASSES, WriteKind, embed_text};
 
 const SAMPLE_COUNT: u64 = 20_000;
 
@@ -103,4 +103,37 @@ fn texts_that_share_words_have_similar_embeddings() {
     let related = compute_dot(&query, &embed_text("my refund is still missing!", 256));
     assert!(related > 0.6 && compute_dot(&query, &embed_text("cannot reset the password", 256)) < 0.3);
     assert_eq!(embed_text("", 4), [0.5; 4]);
+}
+
+#[test]
+fn growth_has_its_classes_chunks_and_traffic() {
+    let corpus = Corpus::new(CorpusSpec { dimensions: 64, ..CorpusSpec::new(CorpusKind::Growth, 1_000_000_000) });
+    let count_tenants =
+        |sizes: std::ops::Range<u64>| (0..1_000_000).filter(|&it| sizes.contains(&corpus.get_tenant_size(it))).count();
+    assert!(
+        (895_000..905_000).contains(&count_tenants(1..100)) && (88_000..92_000).contains(&count_tenants(100..10_000))
+    );
+    assert!((90..200).contains(&count_tenants(1_000_000..30_000_000)) && corpus.get_tenant_size(0) < 30_000_000);
+    for (index, class) in TENANT_CLASSES.iter().enumerate() {
+        assert_fraction(class.search_share, |it| corpus.find_tenant_class(corpus.get_search_tenant(it)) == Some(index));
+    }
+    assert_fraction(0.4, |index| corpus.generate_write(index).kind == WriteKind::AddChunk);
+    assert_fraction(1.0 / 3.0, |index| corpus.generate_content(index).chunks.len() == 1);
+
+    let find_busiest_tenant = |period| {
+        let mut counts = HashMap::<_, u64>::new();
+        let tenants = (0..SAMPLE_COUNT).map(|number| corpus.get_search_tenant(corpus.get_search_index(period, number)));
+        tenants.for_each(|tenant| *counts.entry(tenant).or_default() += 1);
+        counts.into_iter().max_by_key(|&(_, count)| count).unwrap().0
+    };
+    assert_ne!(find_busiest_tenant(0), find_busiest_tenant(1));
+}
+
+#[test]
+fn a_tiny_growth_corpus_searches_only_tenants_with_documents() {
+    for (document_count, tenant_count) in [(1, 1), (3, 2), (20, 500)] {
+        let spec = CorpusSpec { tenant_count, dimensions: 3, ..CorpusSpec::new(CorpusKind::Growth, document_count) };
+        let corpus = Corpus::new(spec);
+        assert!((0..200).all(|index| corpus.get_tenant_size(corpus.generate_search(index).tenant) > 0));
+    }
 }

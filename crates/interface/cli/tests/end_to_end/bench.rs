@@ -37,6 +37,19 @@ fn a_run_with_a_killed_and_restarted_node_has_no_wrong_answer() {
 }
 
 #[test]
+fn a_growth_run_is_checked_and_reported_by_class() {
+    let directory = tempfile::tempdir().unwrap();
+    let traffic = "--duration 3 --events 0:writes:50,0:import:200 --import-rate 100";
+    let arguments = format!("{SMALL_RUN} --workload growth --tenants 50 --dimensions 160 --nodes 1 {traffic}");
+    let report = run_bench(&arguments, &directory.path().join("report")).unwrap();
+    assert_eq!(report["checks"]["violations"], json!({}));
+    for class in ["tiny", "small", "medium", "large"] {
+        let searches = &report["classes"]["2"][class]["0"]["searches"];
+        assert!(searches["succeeded"]["count"].as_u64() > Some(0), "{class}: {searches}");
+    }
+}
+
+#[test]
 fn an_isolated_node_causes_failovers_and_an_impaired_run_has_no_wrong_answer() {
     let directory = tempfile::tempdir().unwrap();
     let events = "0:writes:50,1:isolate:2,4:heal:2,4:starve:3,5:heal:3,5:wait";

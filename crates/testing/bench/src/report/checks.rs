@@ -33,6 +33,10 @@ pub(crate) struct Violations {
 }
 
 impl Recall {
+    pub fn add(&mut self, recall: f64) {
+        self.merge_from(&Self { sum: recall, count: 1 });
+    }
+
     pub fn get_mean(&self) -> f64 {
         self.sum / self.count as f64
     }
@@ -55,7 +59,7 @@ impl Checks {
     pub fn add_recall(&mut self, ranking: &str, size_class: u64, recall: f64) {
         self.count("samples", 1);
         let by_size = self.recall.entry(ranking.to_owned()).or_default();
-        by_size.entry(size_class).or_default().merge_from(&Recall { sum: recall, count: 1 });
+        by_size.entry(size_class).or_default().add(recall);
     }
 
     /// Returns the recall of `ranking` over all tenant sizes.

@@ -1,6 +1,7 @@
 //! The report of a run. Its JSON form holds whole histograms, so the reports of several instances merge exactly.
 
 mod checks;
+mod classes;
 mod latency;
 mod phase;
 mod table;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arguments::RunOptions;
 pub(crate) use checks::Checks;
+pub(crate) use classes::{ClassMinutes, ClassSlot};
 use latency::Latency;
 pub(crate) use phase::{CPU_METRIC, EventRecord, NodeMetrics, PhaseReport, RequestKind, STANDARD_METRICS, Second};
 
@@ -80,12 +82,14 @@ pub(crate) struct Report {
     /// The highest rate that `max-rate` held for the full duration.
     max_rate: Option<f64>,
     pub checks: Checks,
+    #[serde(default)]
+    pub classes: ClassMinutes,
     phases: Vec<PhaseReport>,
 }
 
 impl Report {
     pub fn new(setup: Setup, phases: Vec<PhaseReport>, max_rate: Option<f64>, checks: Checks) -> Self {
-        Self { format_version: FORMAT_VERSION, setup, max_rate, checks, phases }
+        Self { format_version: FORMAT_VERSION, setup, max_rate, checks, classes: ClassMinutes::default(), phases }
     }
 
     pub fn merge_files(paths: &[PathBuf]) -> Result<Self> {
@@ -121,6 +125,7 @@ impl Report {
             self.setup.instances.push(*instance);
         }
         self.checks.merge_from(&other.checks);
+        self.classes.merge_from(&other.classes);
         self.phases.iter_mut().zip(&other.phases).for_each(|(phase, other)| phase.merge_from(other));
         Ok(())
     }

@@ -11,7 +11,7 @@ use super::{Latency, PhaseReport, Report, RequestKind, Setup};
 
 const RANKINGS: [&str; 3] = ["vector", "hybrid", "keyword"];
 
-fn write_table(formatter: &mut fmt::Formatter<'_>, header: &[&str], rows: Vec<Vec<String>>) -> fmt::Result {
+pub(super) fn write_table(formatter: &mut fmt::Formatter<'_>, header: &[&str], rows: Vec<Vec<String>>) -> fmt::Result {
     if rows.is_empty() {
         return Ok(());
     }
@@ -33,7 +33,7 @@ fn format_counts(counts: &BTreeMap<String, u64>) -> String {
     counts.iter().map(|(name, count)| format!("{count} {name}")).collect::<Vec<_>>().join(", ")
 }
 
-fn format_recall(recall: Option<&Recall>) -> String {
+pub(super) fn format_recall(recall: Option<&Recall>) -> String {
     let recall = recall.filter(|recall| recall.count > 0);
     recall.map(|recall| format!("{:.3} ({})", recall.get_mean(), recall.count)).unwrap_or_default()
 }
@@ -49,7 +49,7 @@ impl Second {
 }
 
 impl PhaseReport {
-    fn format_title(&self) -> String {
+    pub(super) fn format_title(&self) -> String {
         self.offered_rate.map_or_else(|| self.name.clone(), |rate| format!("{} {rate}/s", self.name))
     }
 
@@ -176,6 +176,7 @@ impl fmt::Display for Report {
         )?;
         self.write_phases(formatter)?;
         self.write_tenant_sizes(formatter)?;
+        self.write_classes(formatter)?;
         self.write_checks(formatter)
     }
 }

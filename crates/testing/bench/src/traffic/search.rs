@@ -54,7 +54,9 @@ impl Driver {
         if search.request.tokens.is_empty() {
             search.request.tokens = self.get_agent_tokens(search.agent);
         }
-        let sample_number = (kind == RequestKind::Search).then(|| recorder.select_sample()).flatten();
+        let class = self.corpus.find_tenant_class(search.tenant).filter(|_| kind == RequestKind::Search);
+        let class_slot = class.map(|class| recorder.get_class_slot(class, scheduled));
+        let sample_number = (kind == RequestKind::Search).then(|| recorder.select_sample(class)).flatten();
         if let Some(number) = sample_number {
             Sample::prepare_request(&mut search.request, number);
         }
@@ -62,6 +64,10 @@ impl Driver {
         let sender = if kind == RequestKind::Flood { Sender::FloodingTenant } else { Sender::Agent };
         let body = self.post_search(sender, &search.request, avoided).await;
         recorder.record_outcome(kind, scheduled, body.as_ref().map(drop));
+        if let Some(slot) = class_slot {
+            let error_name = body.as_ref().err().map(Failure::get_name);
+            self.classes.lock().get_minute(slot).searches.record(scheduled.elapsed(), error_name);
+        }
         let body = body.ok()?;
         if kind == RequestKind::Search {
             recorder.record_tenant_latency(self.get_size_class(search.tenant), scheduled);
@@ -74,7 +80,7 @@ impl Driver {
             Err(failure) => self.report_violation("malformed_response", failure.to_string()),
         }
         if sample_number.is_some() {
-            self.samples.lock().push(Sample { search, body: body.to_vec() });
+            self.samples.lock().push(Sample { search, class_slot, body: body.to_vec() });
             return None;
         }
         Some(body)

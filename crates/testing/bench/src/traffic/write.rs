@@ -63,7 +63,8 @@ impl Driver {
                 }
                 Err(failure) => failure,
             };
-            if write.kind == WriteKind::Patch && failure.get_code() == Some(ErrorCode::NotFound) {
+            let is_patch = matches!(write.kind, WriteKind::Patch | WriteKind::AddChunk);
+            if is_patch && failure.get_code() == Some(ErrorCode::NotFound) {
                 self.write_log.settle_write(write, None);
                 if !self.write_log.has_started_delete(write.document) {
                     self.report_violation("lost_write", format!("{} was never deleted, but: {failure}", request.path));

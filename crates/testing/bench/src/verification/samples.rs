@@ -14,6 +14,7 @@ use raftsearch_workload::{Search, TenantIndex};
 use rayon::prelude::*;
 
 use crate::driver::Driver;
+use crate::report::ClassSlot;
 use crate::write_log::State;
 
 /// The fewest documents that are worth a thread's own copy of the rankings.
@@ -22,6 +23,7 @@ const MIN_CHUNK_DOCUMENTS: usize = 2048;
 /// A search and the body of its response.
 pub(crate) struct Sample {
     pub search: Search,
+    pub class_slot: Option<ClassSlot>,
     pub body: Vec<u8>,
 }
 
@@ -40,6 +42,7 @@ impl Sample {
 
 struct DecodedSample {
     request: SearchRequest,
+    class_slot: Option<ClassSlot>,
     hits: Vec<Hit>,
     shard_map: Arc<ShardMap>,
     /// The log index of each searched shard.
@@ -51,7 +54,7 @@ impl Driver {
     pub(super) fn check_samples(&self, settings: &CollectionSettings, versions: [FormatVersion; 2]) -> Result<()> {
         let oracle = Oracle::new(settings)?;
         let mut tenants = BTreeMap::<TenantIndex, (Vec<DecodedSample>, Vec<u64>)>::new();
-        for Sample { search, body } in std::mem::take(&mut *self.samples.lock()) {
+        for Sample { search, class_slot, body } in std::mem::take(&mut *self.samples.lock()) {
             let response = decode_search_response(&body)?;
             let listed = response.positions.unwrap_or_default();
             let first_index = listed.first().map_or(0, |&(_, index)| index);
@@ -71,7 +74,8 @@ impl Driver {
                 let position = get_position(token);
                 self.report_violation("token_not_honored", format!("a search with {token:?} saw position {position}"));
             }
-            let sample = DecodedSample { request: search.request, hits: response.hits, shard_map, positions };
+            let sample =
+                DecodedSample { request: search.request, class_slot, hits: response.hits, shard_map, positions };
             tenants.entry(search.tenant).or_default().0.push(sample);
         }
         for document in self.write_log.list_documents() {
@@ -108,7 +112,7 @@ impl TenantSource<'_> {
         if first_version != last_version {
             results = results.into_iter().zip(check_cases(first_version)).map(|(last, first)| last.or(first)).collect();
         }
-        for (Case { request, .. }, result) in cases.iter().zip(results) {
+        for (DecodedSample { request, class_slot, .. }, result) in self.samples.iter().zip(results) {
             let ranking = match (&request.text, &request.vector) {
                 (Some(_), Some(_)) => "hybrid",
                 (Some(_), None) => "keyword",
@@ -116,6 +120,12 @@ impl TenantSource<'_> {
             };
             match result {
                 Ok(recall) => {
+                    if let Some(slot) = *class_slot {
+                        let prefix =
+                            if request.filter.is_some() && request.vector.is_some() { "filtered " } else { "" };
+                        let mut classes = self.driver.classes.lock();
+                        classes.get_minute(slot).recall.entry(format!("{prefix}{ranking}")).or_default().add(recall);
+                    }
                     self.driver.checks.lock().add_recall(ranking, self.driver.get_size_class(self.tenant), recall)
                 }
                 Err(mismatch) => {
@@ -135,9 +145,9 @@ impl TenantSource<'_> {
         let get_position = |sample: &DecodedSample| sample.positions[&sample.shard_map.find_shard(&key)];
         let states = self.driver.write_log.list_states(index);
         let ends = states.iter().skip(1).map(|&(start, _)| start).chain([LogIndex::MAX]);
-        for (&(start, state), end) in states.iter().zip(ends) {
-            let is_visible = |sample: usize| (start..end).contains(&get_position(&self.samples[sample]));
-            if let Some(state) = state.filter(|_| (0..self.samples.len()).any(is_visible)) {
+        for ((start, state), end) in states.iter().zip(ends) {
+            let is_visible = |sample: usize| (*start..end).contains(&get_position(&self.samples[sample]));
+            if let Some(state) = state.as_ref().filter(|_| (0..self.samples.len()).any(is_visible)) {
                 visit(&state.generate_document(corpus, index), &is_visible);
             }
         }
