@@ -15,7 +15,7 @@ from support.shard_operations import drain_node
 from support.system import BINARY, get_release_binary, run_checked_command, wait_until
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [5, 6])
 def test_key_keeps_the_month_and_year_bounds_of_version_2(version):
     with Cluster(1, binary=get_release_binary(2), use_tls=True) as cluster:
         collection = cluster.create_collection()
@@ -35,13 +35,13 @@ def test_key_keeps_the_month_and_year_bounds_of_version_2(version):
         assert [page.get("documents") for page in read_pages()] == expected
 
 
-@pytest.mark.parametrize("version", [1, 2, 3, 4])
+@pytest.mark.parametrize("version", [1, 2, 3, 4, 5])
 def test_key_reads_the_same_documents_through_both_releases_of_a_mixed_cluster(version):
     with Cluster(4, binary=get_release_binary(version), use_tls=True) as cluster:
         collection = cluster.create_collection(shards=8)
         cluster.write_bulk(collection, [{"id": it, "metadata": {"k": it}} for it in ("2024-01", "2024-10", "9999-12")])
         key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["search"], "filter": {"k": {"$gte": "2024-03"}}})
-        cluster.upgrade_all_nodes(get_release_binary(4))
+        cluster.upgrade_all_nodes(get_release_binary(5))
         cluster.wait_until_upgraded()
         cluster.replace_binary(1)
         reads = [("scroll", {}, "documents"), ("changes", {"include_deletions": False}, "changes")]

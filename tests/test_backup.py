@@ -401,7 +401,7 @@ def test_series_under_the_encoded_prefix_hides_no_exclusion(cluster):
 
 
 def test_both_releases_restore_a_backup_of_a_mixed_cluster(tmp_path):
-    last_release = get_release_binary(4)
+    last_release = get_release_binary(5)
     with Cluster(binary=last_release) as cluster:
         collection = cluster.create_collection(shards=6)
         lines = encode_lines({"id": f"./{index}.md"} for index in range(60))

@@ -18,7 +18,7 @@ from support.cluster import Cluster
 from support.system import BINARY, get_release_binary, wait_until
 
 UPGRADE_PATH = "/v1/cluster/upgrade"
-LATEST_VERSION = 5
+LATEST_VERSION = 6
 PREVIOUS_VERSION = LATEST_VERSION - 1
 
 
@@ -51,7 +51,7 @@ def test_held_version_rises_on_request_once_every_node_answers():
         message = expect_error(cluster.send(1, "POST", UPGRADE_PATH, {}), 503, "no_quorum")
         return "cannot rise" in message and message
 
-    with Cluster(arguments=("--cores", "2", "--hold-cluster-version=4")) as cluster:
+    with Cluster(arguments=("--cores", "2", "--hold-cluster-version=5")) as cluster:
         collection = cluster.create_collection(shards=3)
         description = expect_success(cluster.send(1, "GET", collection))
         assert description["analyzer_version"] == 4 and "reindex_recommendation" not in description
@@ -67,8 +67,8 @@ def test_held_version_rises_on_request_once_every_node_answers():
         cluster.start_node(3)
         cluster.wait_until_ready()
         status = expect_success(cluster.send(2, "GET", UPGRADE_PATH))
-        versions = {"supported_version": LATEST_VERSION, "disk_version": 4, "held_version": 4, "outdated_replicas": 0}
-        assert (status["cluster_version"], status["nodes"][1]["versions"]) == (4, versions)
+        versions = {"supported_version": LATEST_VERSION, "disk_version": 5, "held_version": 5, "outdated_replicas": 0}
+        assert (status["cluster_version"], status["nodes"][1]["versions"]) == (5, versions)
 
         output = read_output("upgrade", "--finish", "--url", cluster.get_url(2))
         assert f"The cluster is at version {LATEST_VERSION}." in output
@@ -113,14 +113,14 @@ def test_cluster_rises_to_the_held_version_and_then_to_the_latest_without_rewrit
 
     with Cluster(1, binary=get_release_binary(3)) as cluster:
         collection = cluster.create_collection()
-        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = "4"
+        cluster.environments[1]["RAFTSEARCH_HOLD_CLUSTER_VERSION"] = "5"
         cluster.upgrade_all_nodes()
-        wait_until(lambda: cluster.read_json(UPGRADE_PATH).get("cluster_version") == 4)
+        wait_until(lambda: cluster.read_json(UPGRADE_PATH).get("cluster_version") == 5)
         for _ in range(2):
             load_lines(cluster, collection, generate_tickets(50))
         expect_success(cluster.send(1, "POST", f"{collection}/purge", {}, timeout=120))
         segments = list_segments()
-        assert segments and cluster.read_json(UPGRADE_PATH)["cluster_version"] == 4
+        assert segments and cluster.read_json(UPGRADE_PATH)["cluster_version"] == 5
         expect_success(cluster.send(1, "POST", UPGRADE_PATH, {}))
         wait_until_disks_are_upgraded(cluster)
         assert list_segments() == segments

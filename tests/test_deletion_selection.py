@@ -151,9 +151,9 @@ def test_long_metadata_list_stays_within_the_memory_limit():
             assert (result["deleted"], result["undecided"]) == expected_counts
 
 
-def test_replica_of_the_previous_release_decides_no_deletion_and_no_presence():
+def test_replica_of_the_previous_release_decides_deletions_and_presence_alike():
     cluster = Cluster(3)
-    cluster.binaries[3] = get_release_binary(4)
+    cluster.binaries[3] = get_release_binary(5)
     with cluster:
         cluster.create_collection(shards=6, replicas=1, multi_tenant=True)
         documents = {f"held{index}": {"text": "spam", "metadata": {"tags": ["hold"]}} for index in range(60)}
@@ -167,7 +167,7 @@ def test_replica_of_the_previous_release_decides_no_deletion_and_no_presence():
             result = send_deletion(cluster, "a", text="spam -hold", syntax="simple", **options).require_success()
             return result.get("matched", result.get("deleted")), result["undecided"]
 
-        assert (count_matches("tags:*"), count_matches("text:*")) == (60, 0)
+        assert (count_matches("tags:*"), count_matches("text:*")) == (60, 120)
         assert run_deletion(dry_run=True) == run_deletion() == (60, 60)
         cluster.binaries[3] = cluster.binaries[1]
         cluster.restart_node(3)

@@ -250,13 +250,13 @@ def test_delayed_reembedding_write_does_not_revive_a_document_in_a_restored_clus
         assert target.get("1") is None
 
 
-@pytest.mark.parametrize("release", [3, 4])
+@pytest.mark.parametrize("release", [3, 4, 5])
 def test_feed_cursor_and_tokens_pass_between_releases_during_an_upgrade(release):
     with Cluster(binary=get_release_binary(release)) as cluster, Client(cluster.list_urls()) as client:
         path, session = cluster.create_collection(shards=2), client.open_collection("tickets").start_session()
         cursor = None
         steps = [partial(cluster.replace_binary, node) for node in cluster.nodes]
-        if release == 3:
+        if release < 5:
             steps = [cluster.wait_until_ready, cluster.upgrade_all_nodes]
         for index, run_step in enumerate([*steps, cluster.wait_until_upgraded]):
             run_step()
@@ -267,7 +267,7 @@ def test_feed_cursor_and_tokens_pass_between_releases_during_an_upgrade(release)
                     assert [change["id"] for change in page["changes"]] == expected_ids
                     cursor = page["cursor"]
                 cluster.send_checked(node, "POST", f"{path}/resolve_tokens", {"tokens": session.tokens})
-        assert len(session.tokens) > 2 or release == 4
+        assert len(session.tokens) > 2 or release >= 4
         assert session.count() == 3 * (len(steps) + 1)
         assert len(session.tokens) == 2
 

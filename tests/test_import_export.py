@@ -506,7 +506,7 @@ def test_later_part_of_a_batch_does_not_precede_a_failed_line(cluster, tmp_path)
         assert cluster.scroll_documents(path)["1"]["text"].startswith("b")
 
 
-@pytest.mark.parametrize("version", ["4", "5"])
+@pytest.mark.parametrize("version", ["5", "6"])
 def test_export_without_the_feed_and_the_aliases_fails_when_its_alias_moves(version):
     with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": version}) as cluster:
         for name in ("old", "new"):

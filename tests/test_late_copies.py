@@ -231,18 +231,12 @@ def test_copy_with_a_write_only_key_skips_no_document_of_an_emptied_target():
             assert client.open_collection("target").count() == 1
 
 
-VERSION_4_MARK = pytest.mark.xfail(raises=ProxyError, reason="a node of release 0.4.0 takes the cursor only in the URL")
-
-
-@pytest.mark.parametrize(
-    ("has_earlier_copy", "version"), [(False, 4), (True, 5), pytest.param(True, 4, marks=VERSION_4_MARK)]
-)
-def test_url_length_of_a_copy_is_independent_of_the_shard_count(has_earlier_copy, version):
+@pytest.mark.parametrize("has_earlier_copy", [False, True])
+def test_url_length_of_a_copy_is_independent_of_the_shard_count(has_earlier_copy):
     def limit_url(request, forward):
         return ProxyResponse(414) if len(request.path) > 200 else forward(request)
 
-    cluster = Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": str(version)})
-    with cluster, Proxy(cluster.get_port(1), limit_url) as proxy, Client(proxy.url) as client:
+    with Cluster(1) as cluster, Proxy(cluster.get_port(1), limit_url) as proxy, Client(proxy.url) as client:
         cluster.write_bulk(cluster.create_collection("source"), [{"id": "1"}])
         collection = cluster.create_collection("target", shards=32)
         if has_earlier_copy:

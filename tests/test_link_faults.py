@@ -122,7 +122,7 @@ def test_node_without_a_link_to_the_metadata_leader_learns_of_a_new_collection()
 
 def test_large_write_commits_over_slow_links_to_the_previous_release():
     require_programs("tc")
-    with PartitionableCluster(binary=get_release_binary(4)) as cluster:
+    with PartitionableCluster(binary=get_release_binary(5)) as cluster:
         collection = cluster.create_collection()
         cluster.replace_binary(1)
         wait_until(lambda: cluster.list_shards(collection)[0]["leader"] == 1)

@@ -7,7 +7,7 @@ from support.system import get_release_binary, wait_until
 
 
 def test_revocations_hold_through_and_on_both_releases():
-    with Cluster(binary=get_release_binary(4), use_tls=True) as cluster:
+    with Cluster(binary=get_release_binary(5), use_tls=True) as cluster:
         for node in (1, 2):
             cluster.replace_binary(node)
         for revoking_node in (1, 3):
@@ -22,7 +22,7 @@ def test_revocations_hold_through_and_on_both_releases():
 
 
 def test_recovery_plan_has_the_commit_index_of_both_releases():
-    with Cluster(4, binary=get_release_binary(4)) as cluster:
+    with Cluster(4, binary=get_release_binary(5)) as cluster:
         collection = cluster.create_collection(replicas=4)
         cluster.replace_binary(1)
         version = cluster.write_bulk(collection, [{"id": "1"}])[0]["version"]
@@ -41,7 +41,7 @@ def test_recovery_plan_has_the_commit_index_of_both_releases():
 
 
 def test_drained_node_exits_with_the_previous_release_and_without_peers():
-    with Cluster(2, binary=get_release_binary(4)) as cluster:
+    with Cluster(2, binary=get_release_binary(5)) as cluster:
         cluster.replace_binary(2)
         current_binary = cluster.binaries[2]
         wait_until(lambda: cluster.send(1, "DELETE", "/v1/cluster/nodes/2").status == 200)
@@ -53,6 +53,6 @@ def test_drained_node_exits_with_the_previous_release_and_without_peers():
             cluster.start_node(2)
             return cluster.processes[2].wait(60)
 
-        assert run_drained_node(get_release_binary(4)) == 0
+        assert run_drained_node(get_release_binary(5)) == 0
         cluster.stop_node(1)
         assert run_drained_node(current_binary) == 0

@@ -19,7 +19,7 @@ from support.cluster import Cluster
 from support.single_node_archives import ARCHIVE_DIRECTORY, ARTICLES, TICKETS, ArchiveNode, generate_vector
 from support.system import BINARY, get_release_binary
 
-RELEASED_VERSIONS = [1, 2, 3, 4]
+RELEASED_VERSIONS = [1, 2, 3, 4, 5]
 
 
 def list_ids(response):

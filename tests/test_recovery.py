@@ -174,10 +174,10 @@ def test_lost_node_serves_no_dropped_collection_while_the_metadata_has_no_leader
         assert not cluster.get_exit_codes()
 
 
-@pytest.mark.parametrize("held_version", [3, 4])
+@pytest.mark.parametrize("held_version", [3, 4, 5])
 def test_metadata_that_missed_the_raise_of_the_version_and_a_reindex_keeps_the_new_shards(held_version):
-    # Only the previous release serves clients at version 3.
-    binary = get_release_binary(4) if held_version == 3 else BINARY
+    # A release serves clients at its own version and the previous one.
+    binary = get_release_binary(held_version + 1) if held_version < 5 else BINARY
     environment = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": str(held_version)}
     with PartitionableCluster(5, binary=binary, environment=environment) as cluster:
         collection = cluster.create_collection(replicas=5)
@@ -199,7 +199,7 @@ def test_metadata_that_missed_the_raise_of_the_version_and_a_reindex_keeps_the_n
         cluster.write_bulk(collection, [{"id": "new"}], 4)
         for node in (1, 3):
             cluster.stop_node(node)
-        if held_version == 3:
+        if held_version < 5:
             for node in (2, 4):
                 cluster.binaries[node], cluster.environments[node] = BINARY, {}
             cluster.stop_node(4)

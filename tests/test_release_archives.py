@@ -7,7 +7,7 @@ from support.assertions import check_json_is_equal
 from support.system import wait_until
 from support.version_4_collections import read_collection
 
-RELEASED_VERSIONS = [1, 2, 3, 4]
+RELEASED_VERSIONS = [1, 2, 3, 4, 5]
 
 
 def remove_versions(tickets):
@@ -52,9 +52,10 @@ def check_restore(cluster, name, *options):
     check_json_is_equal(remove_versions(restored_tickets), remove_versions(cluster.expected["backup_tickets"]))
 
 
-def check_version_4_collections(cluster):
+def check_version_4_collections(cluster, version):
     """The unfinished splits end, and the backup has every collection."""
-    for name, shard_count in {"floats": 3, "halves": 3, "bytes": 2, "unreplicated": 4}.items():
+    shard_counts = {"floats": 3, "halves": 3, "bytes": 2, "unreplicated": 4 if version == 4 else 3}
+    for name, shard_count in shard_counts.items():
         path = f"/v1/collections/{name}"
         wait_until(lambda path=path, shard_count=shard_count: cluster.read_json(path).get("shards") == shard_count)
         cluster.send_checked(1, "POST", f"{path}/purge", timeout=120)
@@ -83,7 +84,7 @@ def test_archive_opens_whole_and_finishes_its_jobs(version):
             check_restore(cluster, "restored", *RESTORE_OPTIONS, "--merge")
         check_restore(cluster, "copy", "--collection=tickets", "--as=copy")
         if version >= 4:
-            check_version_4_collections(cluster)
+            check_version_4_collections(cluster, version)
         result = cluster.run_backup_command("backup")
         assert result.returncode == 0, result.stderr
 

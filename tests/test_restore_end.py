@@ -37,11 +37,11 @@ def list_names(cluster):
     return cluster.read_json("/v1/collections")["collections"]
 
 
-@pytest.mark.parametrize("cluster_version", [4, 5])
+@pytest.mark.parametrize("cluster_version", [5, 6])
 def test_delayed_writes_of_ended_merges_overwrite_no_later_edit(cluster_version):
     cluster = PartitionableCluster()
-    if cluster_version == 4:
-        cluster.binaries[3] = get_release_binary(4)
+    if cluster_version == 5:
+        cluster.binaries[3] = get_release_binary(5)
     endings = {"cancelled": "/v1/restores/cancelled/cancel", "accepted": "/v1/collections/accepted/finish_restore"}
     with cluster, ThreadPoolExecutor() as executor:
         for name in endings:

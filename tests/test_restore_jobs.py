@@ -383,7 +383,7 @@ def test_limited_key_reaches_no_job_of_another_collection(tmp_path):
         assert cluster.send(1, "PUT", "/v1/collections/articles@first/documents/1", {}, api_key=key).status == 404
 
 
-@pytest.mark.parametrize("cluster_version", [4, 5])
+@pytest.mark.parametrize("cluster_version", [5, 6])
 def test_unfinished_restore_of_version_3_continues_with_its_backup(tmp_path, cluster_version):
     release = get_release_binary(3)
     with Cluster(1, binary=release) as cluster:

@@ -144,7 +144,7 @@ def test_first_write_through_a_moved_alias_applies_although_another_alias_used_i
         assert list(cluster.scroll_documents(ALIAS)) == ["1"]
 
 
-@pytest.mark.parametrize("release", [3, 4])
+@pytest.mark.parametrize("release", [3, 4, 5])
 def test_keyed_retry_returns_the_first_result_after_an_upgrade_and_a_move(release):
     with Cluster(1, binary=get_release_binary(release)) as cluster:
         for name in ("new", "old"):

@@ -13,7 +13,7 @@ from support.cluster import Cluster
 from support.disks import LARGE_TEXT, damage_marker, find_files_containing, flip_byte, inject_fault, read_file_statuses
 from support.requests import encode_lines
 from support.shard_operations import count_documents, purge_collection
-from support.system import poll_until, require_programs, require_root, wait_until
+from support.system import BINARY, get_release_binary, poll_until, require_programs, require_root, wait_until
 
 # strace cannot inject errors in bursts. This library fails the last BURST_LENGTH of every 40 reads.
 READ_ERROR_LIBRARY = """
@@ -73,9 +73,9 @@ def test_only_replica_repairs_the_last_block_of_its_chunk_files(is_restarted):
 NO_COPY_MARK = pytest.mark.xfail(raises=AssertionError, reason="a file of version 4 has no copy of its directory")
 
 
-@pytest.mark.parametrize("version", [5, pytest.param(4, marks=NO_COPY_MARK)])
+@pytest.mark.parametrize("version", [6, 5, pytest.param(4, marks=NO_COPY_MARK)])
 def test_only_replica_repairs_the_last_block_of_each_file_after_a_stop(version):
-    with Cluster(1, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": str(version)}) as cluster:
+    with Cluster(1, binary=get_release_binary(version) if version < 6 else BINARY) as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": str(id), "text": "refund"} for id in range(20_000)])
         # The memtable of a bulk load becomes a segment once its shard is idle, but that of a single write stays.
@@ -97,6 +97,7 @@ def test_only_replica_repairs_the_last_block_of_each_file_after_a_stop(version):
         for path in paths:
             content = path.read_bytes()
             path.write_bytes(content[: (len(content) - 1) // 4096 * 4096].ljust(len(content), b"\xff"))
+        cluster.binaries[1] = BINARY
         cluster.start_node(1)
 
         def count_damaged_replicas():
@@ -113,11 +114,10 @@ def test_only_replica_repairs_the_last_block_of_each_file_after_a_stop(version):
 
 
 def test_lower_replica_count_gives_upgraded_segments_a_directory_copy():
-    with Cluster(2, environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}) as cluster:
+    with Cluster(2, binary=get_release_binary(4)) as cluster:
         collection = cluster.create_collection(replicas=2)
         cluster.write_bulk(collection, [{"id": str(id), "text": "refund"} for id in range(5000)])
         cluster.send_checked(1, "POST", f"{collection}/purge")
-        cluster.environments = {node: {} for node in cluster.nodes}
         cluster.upgrade_all_nodes()
         cluster.wait_until_upgraded()
         cluster.write_bulk(collection, [{"id": "new", "text": "refund"}])

@@ -62,7 +62,7 @@ def test_revoked_key_is_refused_after_a_recovery_during_an_upgrade(is_held):
         wait_until(lambda: cluster.send(2, "DELETE", f"/v1/keys/{revoked['id']}").status in (200, 404))
         cluster.stop_all_nodes()
         cluster.binaries[1] = BINARY
-        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"} if is_held else {}
+        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "5"} if is_held else {}
         cluster.start_node(1)
         cluster.force_recovery(1, [2, 3])
         for node in (2, 3):
@@ -87,7 +87,7 @@ def test_revoked_key_is_refused_after_a_recovery_during_an_upgrade(is_held):
 
 
 def test_revoked_key_is_refused_after_a_recovery_by_the_previous_release():
-    with Cluster(5, binary=get_release_binary(4), use_tls=True) as cluster:
+    with Cluster(5, binary=get_release_binary(5), use_tls=True) as cluster:
         key = cluster.send_checked(1, "POST", "/v1/keys", {"actions": ["monitor"]})
         for node in (1, 2):
             cluster.send_checked(node, "GET", "/v1/collections", api_key=key["secret"])
@@ -126,11 +126,11 @@ def test_only_keys_from_before_an_earlier_recovery_need_a_confirmation():
 
 
 def test_key_created_through_the_previous_release_after_a_recovery_works():
-    with Cluster(binary=get_release_binary(4), use_tls=True) as cluster:
+    with Cluster(binary=get_release_binary(5), use_tls=True) as cluster:
         earlier = create_key(cluster, actions=["monitor"])
         cluster.stop_all_nodes()
         cluster.binaries[1] = BINARY
-        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}
+        cluster.environments[1] = {"RAFTSEARCH_HOLD_CLUSTER_VERSION": "5"}
         cluster.start_node(1)
         cluster.force_recovery(1, [2, 3])
         for node in (2, 3):

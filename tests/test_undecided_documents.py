@@ -54,15 +54,15 @@ def test_deletion_needs_its_text_in_one_piece():
         check_cases(cluster)
 
 
-def test_upgraded_node_follows_the_same_rule_beside_nodes_of_version_4():
-    with Cluster(binary=get_release_binary(4)) as cluster:
+def test_upgraded_node_follows_the_same_rule_beside_nodes_of_version_5():
+    with Cluster(binary=get_release_binary(5)) as cluster:
         cluster.replace_binary(1)
         check_cases(cluster)
 
 
 @pytest.mark.parametrize("has_previous_release", [False, True])
 def test_undecided_documents_are_counted_once_and_listed_in_pages(has_previous_release):
-    with Cluster(2, binary=get_release_binary(4) if has_previous_release else BINARY) as cluster:
+    with Cluster(2, binary=get_release_binary(5) if has_previous_release else BINARY) as cluster:
         if has_previous_release:
             cluster.replace_binary(1)
         collection = cluster.create_collection(shards=2, replicas=1)

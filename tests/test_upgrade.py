@@ -17,7 +17,7 @@ WIDE_INTEGER = 89014103211118510720
 
 
 def test_upgrade_completes_and_keeps_tokens_and_keyed_results():
-    with Cluster(binary=get_release_binary(4)) as cluster:
+    with Cluster(binary=get_release_binary(5)) as cluster:
         collection = cluster.create_collection(shards=3)
         other_collection = cluster.create_collection("articles", shards=1)
         lines = [{"id": str(index), "text": {"body": "new"}} for index in range(800)]
@@ -43,7 +43,7 @@ def test_upgrade_completes_and_keeps_tokens_and_keyed_results():
         assert [hit["id"] for hit in cluster.send_checked(3, "POST", f"{collection}/search", search)["hits"]] == ["799"]
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_old_cluster_keeps_documents_and_keyed_results_although_nodes_are_killed_during_its_upgrade(version):
     with Cluster(binary=get_release_binary(version)) as cluster:
         collection = cluster.create_collection(shards=3)
@@ -103,7 +103,7 @@ def test_unbounded_entries_of_version_1_are_replayed_in_little_memory():
 
 
 def test_keyed_patches_of_many_documents_apply_once_through_both_releases():
-    with Cluster(binary=get_release_binary(4)) as cluster:
+    with Cluster(binary=get_release_binary(5)) as cluster:
         collection = cluster.create_collection(shards=1)
         # An entry ends after 2,048 of these patches.
         cluster.write_bulk(collection, [{"id": str(index), "text": "new".ljust(2000)} for index in range(5000)])
@@ -223,7 +223,7 @@ def check_no_client_is_served(cluster, collection, version):
     wait_until(lambda: cluster.read_json("/v1/cluster/upgrade").get("cluster_version") == version)
     for request in (("PUT", f"{collection}/documents/2", {}), ("POST", f"{collection}/count", {}), ("GET", collection)):
         response = cluster.send(1, *request)
-        assert response.code == "no_quorum" and "cluster version is below 4" in response.error["message"], response
+        assert response.code == "no_quorum" and "cluster version is below 5" in response.error["message"], response
     health = cluster.get_health()
     assert health["status"] == "red" and "upgrade_required" in [reason["code"] for reason in health["reasons"]]
     assert cluster.read_metric(1, "raftsearch_upgrade_required") == 1
@@ -231,7 +231,7 @@ def check_no_client_is_served(cluster, collection, version):
 
 
 @pytest.mark.parametrize(
-    ("version", "remedy"), [(1, "drain"), (2, "drain"), (1, "replace"), (2, "recover"), (3, "drain"), (3, "recover")]
+    ("version", "remedy"), [(1, "drain"), (2, "drain"), (1, "replace"), (2, "recover"), (3, "drain"), (3, "recover"), (4, "drain"), (4, "recover")]
 )
 def test_old_cluster_serves_no_client_while_a_lost_member_keeps_its_version_from_rising(version, remedy):
     with Cluster(4 if remedy == "drain" else 3, binary=get_release_binary(version)) as cluster:
@@ -257,7 +257,7 @@ def test_old_cluster_serves_no_client_while_a_lost_member_keeps_its_version_from
         assert list(cluster.scroll_documents(collection)) == ["1"]
 
 
-@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("version", [1, 2, 3, 4])
 def test_single_upgraded_node_of_an_old_cluster_names_the_procedure_and_can_be_rolled_back(version):
     with Cluster(binary=get_release_binary(version)) as cluster:
         collection = cluster.create_collection()
@@ -273,37 +273,37 @@ def test_single_upgraded_node_of_an_old_cluster_names_the_procedure_and_can_be_r
         assert not list(cluster.get_data_directory(1).glob("quarantine-*"))
 
 
-def test_old_cluster_that_is_held_at_version_4_accepts_an_empty_node_of_the_previous_release():
-    with Cluster(binary=get_release_binary(1), environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}) as cluster:
+def test_old_cluster_that_is_held_at_version_5_accepts_an_empty_node_of_the_previous_release():
+    with Cluster(binary=get_release_binary(1), environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "5"}) as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "1"}])
         cluster.upgrade_all_nodes()
         cluster.stop_node(3)
         cluster.erase_directory(3)
-        cluster.binaries[3] = get_release_binary(4)
+        cluster.binaries[3] = get_release_binary(5)
         cluster.start_node(3)
         cluster.wait_until_ready()
         assert list(cluster.scroll_documents(collection, 3)) == ["1"]
 
 
-def test_upgraded_node_serves_once_the_previous_release_ends_its_hold_of_version_3():
+def test_upgraded_node_serves_once_the_previous_release_ends_its_hold_of_version_4():
     hold = "RAFTSEARCH_HOLD_CLUSTER_VERSION"
-    with Cluster(binary=get_release_binary(4), environment={hold: "3"}) as cluster:
+    with Cluster(binary=get_release_binary(5), environment={hold: "4"}) as cluster:
         collection = cluster.create_collection(shards=6, replicas=1)
         cluster.write_bulk(collection, [{"id": str(index), "text": "refund"} for index in range(60)])
         cluster.stop_node(1, signal.SIGTERM)
         cluster.binaries[1], cluster.environments[1] = BINARY, {}
         cluster.start_node(1)
-        check_no_client_is_served(cluster, collection, 3)
+        check_no_client_is_served(cluster, collection, 4)
         search = ("POST", f"{collection}/search", {"text": "refund", "limit": 100})
         assert len(wait_until(lambda: cluster.send(2, *search).body.get("hits"))) == 60
         run_command("upgrade", "--finish", "--url", cluster.get_url(2))
         assert len(wait_until(lambda: cluster.send(1, *search).body.get("hits"))) == 60
 
 
-def test_version_below_4_cannot_be_held():
-    result = run_command("node", "--hold-cluster-version=3")
-    assert result.returncode == 2 and "serves no client below cluster version 4" in result.stderr
+def test_version_below_5_cannot_be_held():
+    result = run_command("node", "--hold-cluster-version=4")
+    assert result.returncode == 2 and "serves no client below cluster version 5" in result.stderr
 
 
 def test_binary_and_python_client_have_the_number_of_the_latest_cluster_version():

@@ -3,7 +3,7 @@
 import pytest
 
 from support.cluster import Cluster
-from support.system import wait_until
+from support.system import get_release_binary, wait_until
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="the retry fences every collection from before version 5")
@@ -12,9 +12,9 @@ def test_retried_publication_needs_no_unrelated_collection():
         request, headers = {"collections": ["copy"]}, {"Idempotency-Key": "key"}
         return cluster.send(1, "POST", "/v1/restores/1/publish", request, headers=headers, timeout=40)
 
-    with Cluster(environment={"RAFTSEARCH_HOLD_CLUSTER_VERSION": "4"}) as cluster:
+    with Cluster(binary=get_release_binary(4)) as cluster:
         cluster.create_collection("other", shards=3, replicas=1)
-        cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
+        cluster.upgrade_all_nodes()
         cluster.wait_until_upgraded()
         collections = {"copy": {"source": 1, "content_hash": "", "settings": {"dimensions": 2, "shards": 1}}}
         cluster.send_checked(1, "PUT", "/v1/restores/1", {"backup": "b", "selection": {}, "collections": collections})

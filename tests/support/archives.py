@@ -179,7 +179,7 @@ def record_archive(version):
             expected["changes"] = cluster.read_changes(expected["feed_cursor"])
             assert cluster.read_json(ARTICLES)["reindex"]["phase"] == "copying"
         if version >= 4:
-            version_4_collections.record_unfinished_splits(cluster, tokens)
+            version_4_collections.record_unfinished_splits(cluster, tokens, version)
             expected["collections"] = contents | {"bytes": version_4_collections.read_collection(cluster, "bytes")}
         record_uncommitted_entries(cluster)
         cluster.stop_all_nodes()

@@ -38,7 +38,7 @@ class ArchiveNode(Cluster):
         self.tls_context = None
         self.arguments[1] += [f"--credentials={self.credentials}", "--allow-plain-http"]
         if self.is_held:
-            self.arguments[1].append("--hold-cluster-version=4")
+            self.arguments[1].append("--hold-cluster-version=5")
         if self.version:
             with tarfile.open(get_archive_path(self.version)) as archive:
                 archive.extractall(self.directory)

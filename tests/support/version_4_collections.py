@@ -58,10 +58,12 @@ def record_finished_splits(cluster):
     return tokens
 
 
-def record_unfinished_splits(cluster, tokens):
-    """While node 3 is stopped, leave a parent that is not released and one that is not fenced."""
+def record_unfinished_splits(cluster, tokens, version):
+    """While node 3 is stopped, leave a split that it has missed and, at version 4, a parent that is not fenced."""
     cluster.send_checked(1, "POST", "/v1/collections/bytes/shards/0/split")
     tokens["bytes"] += write_documents(cluster, "bytes", range(300, 320))
+    if version >= 5:
+        return  # A split begins only if a majority of its shard answers.
     shards = cluster.list_shards("/v1/collections/unreplicated")
     shard = next(shard["shard"] for shard in shards if shard["replicas"][0]["node"] == 3)
     path = f"/v1/collections/unreplicated/shards/{shard}/split"

@@ -31,7 +31,7 @@ impl FormatVersion {
     pub const LATEST: Self = Self::V6;
     /// The oldest cluster version at which this release serves clients, and the oldest release that it accepts as a peer.
     /// It still reads the data of every earlier version, and raises such a cluster to this one first.
-    pub const OLDEST_SERVED: Self = Self::V4;
+    pub const OLDEST_SERVED: Self = Self::V5;
 
     /// Iterates over this version and all later ones, in ascending order.
     pub fn iter_to_latest(self) -> impl Iterator<Item = Self> {

@@ -6,7 +6,7 @@ use raftsearch_context::create_descriptor;
 use raftsearch_metadata::{ClusterState, Collection, Command, ReindexCommand, ShardPlacement};
 use raftsearch_model::{
     Error, FormatVersion, GroupRecovery, LogIndex, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest, Result,
-    ShardId, get_epoch,
+    ShardId, get_epoch, split_version,
 };
 use raftsearch_multiraft::{Configuration, DiskId, GroupId, GroupMember};
 use raftsearch_protocol::recovery::{Participant, ReplicaProgress, StoredPlan};
@@ -182,7 +182,8 @@ fn create_plan(
             FormatVersion::V5
         }
         false => FormatVersion::V4,
-    };
+    }
+    .max(find_highest_version(progresses));
     if state.version < version && !(participants.is_empty() && plan.commands.is_empty()) {
         let prepared_nodes = state.nodes.iter().map(|(&node, record)| (node, record.disk)).collect();
         plan.commands.insert(0, Command::RaiseVersion { version, prepared_nodes });
@@ -545,4 +546,11 @@ impl Planner<'_> {
         let keeps_outdated_copy = !has_current_replica && !is_split && !is_dropping;
         Ok(Some(Step { keeps_outdated_copy, ..Step::new(group, description, call) }))
     }
+}
+
+/// Returns the highest version in the metadata or in a shard's descriptor on any node, which the cluster has reached.
+fn find_highest_version(progresses: &BTreeMap<NodeId, Progress>) -> FormatVersion {
+    let shards = progresses.values().flat_map(|it| &it.replicas).filter(|&(&group, _)| group != GroupId::METADATA);
+    let shard_versions = shards.filter_map(|(_, replica)| Some(split_version(&replica.descriptor).ok()?.0));
+    progresses.values().map(|progress| progress.version).chain(shard_versions).max().unwrap_or_default()
 }

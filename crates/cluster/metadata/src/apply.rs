@@ -263,6 +263,9 @@ impl ClusterState {
         if self.version < FormatVersion::V5 && version >= FormatVersion::V5 {
             self.first_version_5_group = Some(self.next_group);
         }
+        if self.version < FormatVersion::V6 && version >= FormatVersion::V6 {
+            self.first_version_6_group = Some(self.next_group);
+        }
         self.version = version;
         Outcome::Done
     }

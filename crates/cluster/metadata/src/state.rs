@@ -201,6 +201,9 @@ pub struct ClusterState {
     /// The groups from this one on were created at version 5. It is `None` unless the cluster has risen to that version.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_version_5_group: Option<u64>,
+    /// The same for version 6.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_version_6_group: Option<u64>,
     /// The generations whose change feed has ever been read.
     pub read_feeds: BTreeSet<CollectionId>,
     /// The unfinished restore jobs, by id.
@@ -288,6 +291,7 @@ impl ClusterState {
             group if group < self.first_version_3_group => FormatVersion::V2,
             group if group < self.first_version_4_group => FormatVersion::V3,
             group if Some(group) < self.first_version_5_group => FormatVersion::V4,
+            group if Some(group) < self.first_version_6_group => FormatVersion::V5,
             _ => self.version,
         }
     }

@@ -39,6 +39,24 @@ fn unknown_command_is_refused_without_failing_the_replica() {
 }
 
 #[test]
+fn raise_to_version_6_keeps_the_initial_version_of_earlier_collections() {
+    let mut state =
+        ClusterState { version: FormatVersion::V5, ..ClusterState::create_initial([(1, "a".to_owned(), 1)]) };
+    let create_collection = |state: &mut ClusterState, index, name| {
+        let request = serde_json::from_slice(br#"{"dimensions": 2}"#).unwrap();
+        let collection = raftsearch_metadata::plan_collection(state, index, name, request, 1, |_| true).unwrap();
+        state.apply_command(index, Command::CreateCollection { collection, base_index: index - 1 }).unwrap();
+    };
+    create_collection(&mut state, 1, "earlier");
+    state.apply_command(2, Command::RaiseVersion { version: FormatVersion::V6, prepared_nodes: vec![(1, 1)] }).unwrap();
+    create_collection(&mut state, 3, "later");
+
+    let state = ClusterState::decode(&state.encode()).unwrap();
+    let versions = ["earlier", "later"].map(|name| state.get_initial_version(&state.collections[name]));
+    assert_eq!(versions, [FormatVersion::V5, FormatVersion::V6]);
+}
+
+#[test]
 fn raise_to_version_4_keeps_the_versions_of_earlier_keys_and_collections() {
     for version in [FormatVersion::V1, FormatVersion::V2, FormatVersion::V3] {
         let mut state = ClusterState { version, ..ClusterState::create_initial([(1, "a".to_owned(), 1)]) };

@@ -22,7 +22,7 @@ use crate::member::Member;
 /// A node that does not answer within this time counts as down.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Why a cluster below [`FormatVersion::OLDEST_SERVED`] refuses a request.
-pub(crate) const UPGRADE_REQUIRED_CAUSE: &str = "the cluster version is below 4, and rises only once every member runs \
+pub(crate) const UPGRADE_REQUIRED_CAUSE: &str = "the cluster version is below 5, and rises only once every member runs \
     this release; `raftsearch upgrade` lists the members to start or drain";
 
 /// Who asks for a higher cluster version.

@@ -2,6 +2,7 @@
 
 mod version_2;
 mod version_3;
+mod version_5;
 
 use std::sync::Arc;
 

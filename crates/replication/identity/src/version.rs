@@ -49,7 +49,7 @@ impl State {
     pub fn check_versions(&self, message: &HandshakeMessage) -> Result<(), String> {
         if message.get_versions().newest < FormatVersion::OLDEST_SERVED.into() {
             return Err(format!(
-                "node {} runs a release before 0.4.0, which cannot form a cluster with this one; stop all nodes, and start \
+                "node {} runs a release before 0.5.0, which cannot form a cluster with this one; stop all nodes, and start \
                  them with the same release",
                 message.sender
             ));
@@ -104,12 +104,12 @@ mod tests {
             state.check_versions(&HandshakeMessage::decode(&message.encode()).unwrap())
         };
         let create_range = |newest| Some(VersionRange { oldest: 1, newest, founding: 1 });
-        for versions in [None, create_range(2), create_range(3)] {
-            assert!(check(&state, versions).unwrap_err().contains("node 7 runs a release before 0.4.0"));
+        for versions in [None, create_range(2), create_range(4)] {
+            assert!(check(&state, versions).unwrap_err().contains("node 7 runs a release before 0.5.0"));
         }
-        assert_eq!(check(&state, create_range(4)), Ok(()));
-        state.raise_cluster_version(FormatVersion::V5);
-        assert!(check(&state, create_range(4)).unwrap_err().contains("node 7 supports versions up to 4"));
+        assert_eq!(check(&state, create_range(5)), Ok(()));
+        state.raise_cluster_version(FormatVersion::V6);
+        assert!(check(&state, create_range(5)).unwrap_err().contains("node 7 supports versions up to 5"));
         assert_eq!(check(&state, Some(VersionRange { oldest: 2, newest: 200, founding: 1 })), Ok(()));
         let error = check(&state, Some(VersionRange { oldest: 200, newest: 200, founding: 1 })).unwrap_err();
         assert!(error.contains("the cluster is at version 200, but the release of node 0"), "{error}");

@@ -34,8 +34,6 @@ pub struct Cluster {
     tuning: Tuning,
     /// The version at which the cluster is founded, if it is not the latest.
     pub(crate) held_version: Option<FormatVersion>,
-    /// Whether the cluster may still be at the held version.
-    pub(crate) is_upgrading: Cell<bool>,
     /// Whether durable state was lost while an earlier loss may not have been repaired.
     pub(crate) may_have_lost_majority: Cell<bool>,
     /// Whether a forced recovery of stopped pairs has been requested.
@@ -72,7 +70,6 @@ impl Cluster {
     ) -> Self {
         let generator = RefCell::new(simulation.create_generator());
         let (members, violations, may_have_lost_majority, configurations_before_loss) = Default::default();
-        let is_upgrading = held_version.is_some().into();
         let cluster = Self {
             simulation,
             generator,
@@ -81,7 +78,6 @@ impl Cluster {
             zone_count,
             tuning,
             held_version,
-            is_upgrading,
             may_have_lost_majority,
             has_recovered_pairs: Cell::default(),
             has_small_memory: Cell::default(),

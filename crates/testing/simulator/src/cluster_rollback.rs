@@ -30,7 +30,7 @@ impl Workload<'_> {
         }
         let member = cluster.choose_member();
         let (shards, earlier_splits) = (client.list_shards(), client.history.borrow().splits.clone());
-        let has_split = self.has_splits && cluster.has_latest_version() && cluster.sample_event(0.8);
+        let has_split = self.has_splits && cluster.sample_event(0.8);
         let [parent, other_parent] = [(); 2].map(|()| choose(&mut cluster.get_generator(), &shards));
         let max_delay_ms = if has_split { choose(&mut cluster.get_generator(), &[0, 0, 5, 30]) } else { 3 };
         let copy_disks = async {

@@ -29,10 +29,7 @@ impl Client<'_> {
             self.check_shards(&self.cluster.choose_member()).await
         };
         self.cluster.wait_until(PROGRESS_TIMEOUT, check).await?;
-        // The parent of a split of version 4 goes on hashing.
-        if self.cluster.held_version.is_none() {
-            self.cluster.check_input_hashes();
-        }
+        self.cluster.check_input_hashes();
         Ok(())
     }
 

@@ -142,7 +142,7 @@ impl Workload<'_> {
     /// In some runs with splits, requests one more, and returns its shard at a random step of it.
     async fn begin_split(&self) -> Option<ShardId> {
         let cluster = self.client.cluster;
-        (self.has_splits && cluster.has_latest_version() && cluster.sample_event(0.7)).then_some(())?;
+        (self.has_splits && cluster.sample_event(0.7)).then_some(())?;
         let shard = choose(&mut cluster.get_generator(), &self.client.list_shards());
         let split = move |node: Node| async move { node.split_shard(COLLECTION_NAME, shard).await };
         let (member, max_millis) = (cluster.choose_member(), choose(&mut cluster.get_generator(), &[5, 30, 200]));

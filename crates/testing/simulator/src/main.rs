@@ -42,7 +42,7 @@ struct Arguments {
     /// Runs each seed twice and compares the runs.
     #[arg(long)]
     check_determinism: bool,
-    /// Founds each cluster at version 4, and raises its version during the faults.
+    /// Founds each cluster at version 5, and raises its version during the faults.
     #[arg(long)]
     upgrade: bool,
     /// Reindexes the collection again and again during the faults; with --upgrade, once the version has risen.

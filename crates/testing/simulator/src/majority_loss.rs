@@ -119,14 +119,10 @@ impl Workload<'_> {
 
     async fn check_refusal(&self, member: &SimulatedNode, shard: ShardId, outage: Outage) {
         let cluster = self.client.cluster;
-        // Below version 5, a leader cannot tell the coordinator that a retry is futile.
-        let is_prompt = outage != Outage::HungLog || cluster.has_latest_version();
         let start = cluster.simulation.get_elapsed();
         let result = self.write_to_shard(member, shard).await;
         let latency = cluster.simulation.get_elapsed() - start;
-        if !matches!(&result, Some(Err(error)) if error.code == ErrorCode::NoQuorum)
-            || (is_prompt && latency > MAX_REFUSAL_LATENCY)
-        {
+        if !matches!(&result, Some(Err(error)) if error.code == ErrorCode::NoQuorum) || latency > MAX_REFUSAL_LATENCY {
             let node = member.id;
             let message = format!(
                 "after {outage:?}, node {node} answered a write to shard {shard} in {latency:?} with {result:?}"

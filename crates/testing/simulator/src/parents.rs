@@ -28,7 +28,7 @@ impl Cluster {
         self.find_replica(member.id, GroupId::METADATA).and_then(read_state)
     }
 
-    /// Fails if a node has a replica or a file of a parent, or an unfinished split, unless the cluster is below version 5.
+    /// Fails if a node has a replica or a file of a parent, or an unfinished split.
     pub fn check_parents_removed(&self) -> Result<(), String> {
         for member in self.list_members() {
             let Some(state) = self.find_own_state(&member).filter(|state| state.removes_parents()) else { continue };

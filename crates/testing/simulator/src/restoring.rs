@@ -110,13 +110,11 @@ impl<'a> RestoreClient<'a> {
         let cluster = self.cluster;
         while cluster.simulation.get_elapsed() < end {
             cluster.sleep_millis(0..=1000).await;
-            if cluster.has_latest_version() {
-                // The cluster may have too few nodes for the replicas, or a forced recovery may have repaired a pair.
-                self.run_job().await?.or_else(|error| match error.code {
-                    ErrorCode::InvalidRequest | ErrorCode::VersionConflict => Ok(()),
-                    _ => Err(format!("a step of a restore failed: {error}")),
-                })?;
-            }
+            // The cluster may have too few nodes for the replicas, or a forced recovery may have repaired a pair.
+            self.run_job().await?.or_else(|error| match error.code {
+                ErrorCode::InvalidRequest | ErrorCode::VersionConflict => Ok(()),
+                _ => Err(format!("a step of a restore failed: {error}")),
+            })?;
         }
         // The final checks presume that only the main collection remains.
         self.drop_collections().await

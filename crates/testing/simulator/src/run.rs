@@ -41,7 +41,7 @@ pub fn run_seed(seed: u64) -> Report {
     run_seed_with(seed, RunOptions::default())
 }
 
-/// Like [`run_seed`], but the cluster begins at version 4, and an operator raises its version during the faults.
+/// Like [`run_seed`], but the cluster begins at version 5, and an operator raises its version during the faults.
 pub fn run_upgrade_seed(seed: u64) -> Report {
     run_seed_with(seed, RunOptions { has_upgrade: true, ..RunOptions::default() })
 }

@@ -79,13 +79,10 @@ impl Client<'_> {
         Ok(children)
     }
 
-    /// Splits a random shard, unless the cluster is below the latest version. The faults stop at `end`.
+    /// Splits a random shard. The faults stop at `end`.
     pub(crate) async fn split_random_shard(&self, end: Duration) -> Result<(), String> {
-        if self.cluster.has_latest_version() {
-            let shard = choose(&mut self.cluster.get_generator(), &self.list_shards());
-            self.split_shard(shard, end.saturating_sub(self.cluster.simulation.get_elapsed()) + PROGRESS_TIMEOUT)
-                .await?;
-        }
+        let shard = choose(&mut self.cluster.get_generator(), &self.list_shards());
+        self.split_shard(shard, end.saturating_sub(self.cluster.simulation.get_elapsed()) + PROGRESS_TIMEOUT).await?;
         Ok(())
     }
 

@@ -13,13 +13,7 @@ impl Cluster {
     pub async fn finish_upgrade(&self) -> Result<(), String> {
         let request = |node: Node| async move { node.finish_upgrade().await };
         require_success(self.choose_member().call(ADMINISTRATION_TIMEOUT, request).await)?;
-        self.is_upgrading.set(false);
         Ok(())
-    }
-
-    /// Returns whether the cluster is known to have the latest version.
-    pub(crate) fn has_latest_version(&self) -> bool {
-        !self.is_upgrading.get()
     }
 
     /// Waits until every segment has the latest version, and the replicas of each shard hold equal segment files.

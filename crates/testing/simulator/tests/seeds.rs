@@ -136,7 +136,7 @@ fn two_runs_of_a_seed_are_identical() {
 }
 
 #[test]
-fn seeds_180_to_191_keep_every_promise_during_an_upgrade_from_version_4() {
+fn seeds_180_to_191_keep_every_promise_during_an_upgrade_from_version_5() {
     check_seeds(180..192, |seed| {
         let routing = if seed % 2 == 0 { Routing::Hash } else { Routing::Tenant };
         let (has_splits, has_reindexes) = (seed % 3 != 0, seed >= 188);

@@ -53,7 +53,7 @@ fn a_running_cluster_is_checked_through_its_urls() {
 }
 
 #[test]
-#[ignore = "needs the binary of the previous release in RAFTSEARCH_VERSION_4_BINARY"]
+#[ignore = "needs the binary of the previous release in RAFTSEARCH_VERSION_5_BINARY"]
 fn an_upgrade_from_the_previous_release_has_no_violation() {
     let previous_binary = crate::harness::find_release_binary(crate::harness::LATEST_VERSION - 1).unwrap();
     let counts = run_verify(&format!("--faults 0 --upgrade-from {}", previous_binary.display()));

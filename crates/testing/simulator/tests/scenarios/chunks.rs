@@ -16,11 +16,10 @@ const TIMEOUT: Duration = Duration::from_secs(40);
 /// More entries than an upgrade adds to the log of a shard.
 const WRITE_COUNT: u64 = 20;
 
-/// Only from version 5 on does `note:*` match the field of a chunk.
 #[test]
 fn a_search_that_began_before_the_upgrade_ranks_the_visible_chunks() {
     let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
+        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V5))
     };
     run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
         let [writer, reader] = create_collection(harness).await;

@@ -500,7 +500,7 @@ fn recover_after_loss_of_recovered_metadata(version: FormatVersion) {
 
 #[test]
 fn recovery_begins_new_epochs_if_the_only_replica_of_the_recovered_metadata_was_lost() {
-    [FormatVersion::V4, FormatVersion::LATEST].into_iter().for_each(recover_after_loss_of_recovered_metadata);
+    [FormatVersion::V5, FormatVersion::LATEST].into_iter().for_each(recover_after_loss_of_recovered_metadata);
 }
 
 #[test]

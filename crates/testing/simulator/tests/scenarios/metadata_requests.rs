@@ -94,7 +94,7 @@ fn create_scope(number: u8) -> RequestScope {
 
 #[test]
 fn proposal_without_a_reply_does_not_revert_a_later_change() {
-    for version in [FormatVersion::V4, FormatVersion::LATEST] {
+    for version in [FormatVersion::V5, FormatVersion::LATEST] {
         let create_cluster =
             |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(version));
         for setting in SETTINGS {

@@ -8,7 +8,7 @@ use raftsearch_model::{
     RestoreRequest, RestoreTargetRequest, Result, SearchRequest, Text, VersionExportRequest, WriteOptions,
     format_write_name,
 };
-use raftsearch_node::{Node, RequestScope, Tuning};
+use raftsearch_node::{Node, Tuning};
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::{LinkConditions, Simulation};
@@ -128,7 +128,7 @@ fn lagging_replica_answers_no_search_with_a_part_of_a_restore() {
 #[test]
 fn delayed_write_of_an_ended_merge_reverts_no_later_write() {
     let endings = ["cancel", "finish", "replace", "publish"];
-    for (ending, version) in endings.into_iter().flat_map(|it| [(it, FormatVersion::LATEST), (it, FormatVersion::V4)]) {
+    for (ending, version) in endings.into_iter().flat_map(|it| [(it, FormatVersion::LATEST), (it, FormatVersion::V5)]) {
         run_scenario_on(
             0..2,
             |simulation| create_held_cluster(simulation, version),
@@ -173,75 +173,70 @@ fn delayed_write_of_an_ended_merge_reverts_no_later_write() {
 }
 
 /// Begins a merge during a split, and cancels or publishes it `delay` after `step`, while a write of the merge is held on its way.
-fn check_fence_across_split(step: SplitStep, delay: Duration, is_published: bool, version: FormatVersion) {
-    run_scenario_on(
-        0..1,
-        |simulation| create_held_cluster(simulation, version),
-        (1, 3),
-        async |harness| {
-            let cluster = harness.cluster;
-            let [metadata_leader, leader, delayed] = harness.list_metadata_roles();
-            let settings = CollectionRequest { shards: Some(3), ..create_settings(3) };
-            call_node(&leader, async |node| node.create_collection(NAME, settings).await).await.unwrap();
-            harness.sleep_millis(2000).await;
-            let shards = call_node(&leader, async |node| node.get_shards(NAME, false).await).await.unwrap();
-            let parent = shards.iter().find(|status| status.leader == Some(leader.id)).unwrap().shard;
-            let id = (0..).find(|&id| ShardMap::create_hashed(3).find_shard(&create_key(id)) == parent).unwrap();
-            let set_latency = |pool, latency| {
-                cluster.list_hosts().iter().for_each(|host| host.set_pool_latency(pool, latency..=latency));
+fn check_fence_across_split(step: SplitStep, delay: Duration, is_published: bool) {
+    run_scenario(0..1, (1, 3), async |harness| {
+        let cluster = harness.cluster;
+        let [metadata_leader, leader, delayed] = harness.list_metadata_roles();
+        let settings = CollectionRequest { shards: Some(3), ..create_settings(3) };
+        call_node(&leader, async |node| node.create_collection(NAME, settings).await).await.unwrap();
+        harness.sleep_millis(2000).await;
+        let shards = call_node(&leader, async |node| node.get_shards(NAME, false).await).await.unwrap();
+        let parent = shards.iter().find(|status| status.leader == Some(leader.id)).unwrap().shard;
+        let id = (0..).find(|&id| ShardMap::create_hashed(3).find_shard(&create_key(id)) == parent).unwrap();
+        let set_latency = |pool, latency| {
+            cluster.list_hosts().iter().for_each(|host| host.set_pool_latency(pool, latency..=latency));
+        };
+        // No split begins during a job, so the job begins while the replicas prepare the split.
+        set_latency(Pool::Disk, Duration::from_millis(50));
+        let split = call_node(&leader, async move |node| node.split_shard(NAME, parent).await);
+        let has_job = std::cell::Cell::new(false);
+        let begin_merge = async {
+            cluster.wait_for_split_step(SplitStep::Begun).await;
+            begin_job(&delayed, JOB_ID, NAME, None).await;
+            has_job.set(true);
+            set_latency(Pool::Disk, Duration::from_millis(1));
+            // A node can then route to the children long before the metadata has them.
+            metadata_leader.host.set_pool_latency(Pool::Log, Duration::from_millis(5)..=Duration::from_millis(5));
+        };
+        let end_and_edit = async {
+            let end_job = async move |node: Node| match is_published {
+                true => node.publish_restore(JOB_ID, &[NAME.to_owned()]).await,
+                false => node.cancel_restore(JOB_ID).await,
             };
-            // No split begins during a job, so the job begins while the replicas prepare the split.
-            set_latency(Pool::Disk, Duration::from_millis(50));
-            let split = call_node(&leader, async move |node| node.split_shard(NAME, parent).await);
-            let has_job = std::cell::Cell::new(false);
-            let begin_merge = async {
-                cluster.wait_for_split_step(SplitStep::Begun).await;
-                begin_job(&delayed, JOB_ID, NAME, None).await;
-                has_job.set(true);
-                set_latency(Pool::Disk, Duration::from_millis(1));
-                // A node can then route to the children long before the metadata has them.
-                metadata_leader.host.set_pool_latency(Pool::Log, Duration::from_millis(5)..=Duration::from_millis(5));
+            // The parent may be fenced before its children serve.
+            let attempt = async || match call_node(&metadata_leader, end_job).await {
+                Err(error) if error.code == ErrorCode::ShardsUnreachable => Err(error.message),
+                result => Ok(result),
             };
-            let end_and_edit = async {
-                let end_job = async move |node: Node| match is_published {
-                    true => node.publish_restore(JOB_ID, &[NAME.to_owned()]).await,
-                    false => node.cancel_restore(JOB_ID).await,
-                };
-                // The parent may be fenced before its children serve.
-                let attempt = async || match call_node(&metadata_leader, end_job).await {
-                    Err(error) if error.code == ErrorCode::ShardsUnreachable => Err(error.message),
-                    result => Ok(result),
-                };
-                cluster.wait_until(TIMEOUT, attempt).await.unwrap().unwrap();
-                put_text(&leader, NAME.to_owned(), id, "edited".to_owned()).await.unwrap();
-                limit_frames(harness, &delayed, [&leader, &metadata_leader], None);
-            };
-            let write_and_end = async {
-                cluster.wait_for_split_step(step).await;
-                // The split's first step can overtake the job's beginning.
-                assert!(cluster.simulation.wait_until(TIMEOUT, || has_job.get()).await);
-                cluster.simulation.sleep(delay).await;
-                limit_frames(harness, &delayed, [&leader, &metadata_leader], Some(1400));
-                futures::join!(restore_document(&delayed, id), end_and_edit).0
-            };
-            let (result, (), children) = futures::join!(write_and_end, begin_merge, split);
-            children.unwrap();
-            let read = async move |node: Node| node.get_document(NAME, create_key(id), TIMEOUT).await;
-            let text = call_node(&leader, read).await.unwrap().content.text;
-            assert!(
-                text == Some(Text::Plain("edited".to_owned())),
-                "{step:?}, {delay:?}: the delayed write gave {result:?}"
-            );
-            drop_collection(&leader, NAME).await;
-        },
-    );
+            cluster.wait_until(TIMEOUT, attempt).await.unwrap().unwrap();
+            put_text(&leader, NAME.to_owned(), id, "edited".to_owned()).await.unwrap();
+            limit_frames(harness, &delayed, [&leader, &metadata_leader], None);
+        };
+        let write_and_end = async {
+            cluster.wait_for_split_step(step).await;
+            // The split's first step can overtake the job's beginning.
+            assert!(cluster.simulation.wait_until(TIMEOUT, || has_job.get()).await);
+            cluster.simulation.sleep(delay).await;
+            limit_frames(harness, &delayed, [&leader, &metadata_leader], Some(1400));
+            futures::join!(restore_document(&delayed, id), end_and_edit).0
+        };
+        let (result, (), children) = futures::join!(write_and_end, begin_merge, split);
+        children.unwrap();
+        let read = async move |node: Node| node.get_document(NAME, create_key(id), TIMEOUT).await;
+        let text = call_node(&leader, read).await.unwrap().content.text;
+        assert!(
+            text == Some(Text::Plain("edited".to_owned())),
+            "{step:?}, {delay:?}: the delayed write gave {result:?}"
+        );
+        drop_collection(&leader, NAME).await;
+    });
 }
 
 #[test]
 fn merge_that_is_cancelled_during_a_split_fences_the_children() {
     for step in [SplitStep::Decided, SplitStep::Fenced, SplitStep::Elected] {
         for delay_ms in [0, 1, 2, 4, 50] {
-            check_fence_across_split(step, Duration::from_millis(delay_ms), false, FormatVersion::LATEST);
+            check_fence_across_split(step, Duration::from_millis(delay_ms), false);
         }
     }
 }
@@ -250,15 +245,9 @@ fn merge_that_is_cancelled_during_a_split_fences_the_children() {
 fn merge_that_began_during_a_split_is_published_and_fences_the_children() {
     for step in [SplitStep::Decided, SplitStep::Fenced, SplitStep::Elected] {
         for delay_ms in [0, 2, 50] {
-            check_fence_across_split(step, Duration::from_millis(delay_ms), true, FormatVersion::LATEST);
+            check_fence_across_split(step, Duration::from_millis(delay_ms), true);
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "a forced recovery may have lost restored data")]
-fn known_issue_merge_that_began_during_a_split_is_published_at_version_4() {
-    check_fence_across_split(SplitStep::Elected, Duration::from_millis(500), true, FormatVersion::V4);
 }
 
 #[test]
@@ -320,49 +309,4 @@ fn cancelled_merge_is_listed_as_ending_until_its_shard_has_the_fence() {
         assert_eq!(result.unwrap_err().code, ErrorCode::NotFound);
         drop_collection(&member, NAME).await;
     });
-}
-
-/// Version 4 records no fence, so the first attempt leaves nothing that tells its retry of one.
-#[test]
-fn retry_after_the_version_rise_fences_a_merge_that_ended_before_it() {
-    for is_cancellation in [true, false] {
-        let create_cluster = |simulation| create_held_cluster(simulation, FormatVersion::V4);
-        run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
-            let member = harness.cluster.get_member(1);
-            call_node(&member, async |node| node.create_collection(NAME, create_settings(3)).await).await.unwrap();
-            harness.sleep_millis(2000).await;
-            let [leader, delayed, other] = list_roles(harness, NAME.to_owned()).await;
-            begin_job(&leader, JOB_ID, NAME, None).await;
-            limit_frames(harness, &delayed, [&leader, &other], Some(1400));
-            let end_job = async move |node: Node| {
-                let node = node.with_scope(RequestScope { request_id: Some([1; 16]), ..RequestScope::default() });
-                if is_cancellation { node.cancel_restore(JOB_ID).await } else { node.finish_restore(NAME).await }
-            };
-            let set_log_latency = |latency| {
-                harness
-                    .cluster
-                    .list_hosts()
-                    .iter()
-                    .for_each(|host| host.set_pool_latency(Pool::Log, latency..=latency));
-            };
-            let end_job_and_edit = async {
-                harness.sleep_millis(200).await;
-                // The client disconnects between the proposal of the job's end and its commit.
-                set_log_latency(Duration::from_millis(100));
-                assert!(leader.call(Duration::from_millis(50), end_job).await.is_none());
-                set_log_latency(Duration::ZERO);
-                harness.sleep_millis(500).await;
-                assert!(list_ending_flags(&leader).await.is_empty());
-                call_node(&leader, async |node| node.finish_upgrade().await).await.unwrap();
-                call_node(&leader, end_job).await.unwrap();
-                put_text(&leader, NAME.to_owned(), 0, "edited".to_owned()).await.unwrap();
-                limit_frames(harness, &delayed, [&leader, &other], None);
-            };
-            let (result, ()) = futures::join!(restore_document(&delayed, 0), end_job_and_edit);
-            let read = async |node: Node| node.get_document(NAME, create_key(0), TIMEOUT).await;
-            let text = call_node(&leader, read).await.unwrap().content.text;
-            assert!(text == Some(Text::Plain("edited".to_owned())), "the delayed write gave {result:?}");
-            drop_collection(&leader, NAME).await;
-        });
-    }
 }

@@ -92,23 +92,19 @@ impl Harness<'_> {
 
 #[test]
 fn split_is_refused_without_any_effect_unless_enough_voters_have_space() {
-    // Below version 5, every voter derives the children.
-    for (held_version, small_nodes) in [(None, &[2, 3][..]), (Some(FormatVersion::V4), &[3])] {
-        let create_cluster =
-            |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), held_version);
-        run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
-            harness.load_shard().await;
-            harness.shrink_disks(small_nodes).await;
-            let metadata = get_metadata_replica(&harness.cluster.get_member(1));
-            let index = metadata.get_applied_index();
-            let error = harness.split_loaded_shard().await.unwrap_err();
-            assert_eq!((error.code, metadata.get_applied_index()), (ErrorCode::DiskFull, index));
-            assert!(small_nodes.iter().all(|node| error.message.contains(&format!("bytes on node {node}"))), "{error}");
-            harness.assert_loaded_documents().await;
-            harness.resize_disks(small_nodes, LARGE_CAPACITY_BYTES).await;
-            assert_eq!(harness.split_loaded_shard().await, Ok([1, 2]));
-        });
-    }
+    let small_nodes = &[2, 3];
+    run_scenario(0..1, (1, 3), async |harness| {
+        harness.load_shard().await;
+        harness.shrink_disks(small_nodes).await;
+        let metadata = get_metadata_replica(&harness.cluster.get_member(1));
+        let index = metadata.get_applied_index();
+        let error = harness.split_loaded_shard().await.unwrap_err();
+        assert_eq!((error.code, metadata.get_applied_index()), (ErrorCode::DiskFull, index));
+        assert!(small_nodes.iter().all(|node| error.message.contains(&format!("bytes on node {node}"))), "{error}");
+        harness.assert_loaded_documents().await;
+        harness.resize_disks(small_nodes, LARGE_CAPACITY_BYTES).await;
+        assert_eq!(harness.split_loaded_shard().await, Ok([1, 2]));
+    });
 }
 
 #[test]

@@ -65,13 +65,10 @@ fn new_disk_of_a_founding_node_does_not_take_over_its_replica_of_a_child() {
     });
 }
 
-/// At version 4 the parent stays, and a node without the metadata knows no other shard to ask.
+/// The link from the metadata leader to the reading node is cut.
 #[test]
 fn parent_answers_no_get_after_its_split() {
-    let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
-    };
-    run_scenario_on(0..4, create_cluster, (2, 3), async |harness| {
+    run_scenario(0..4, (2, 3), async |harness| {
         let ([leader, _, stale], network) = (harness.list_metadata_roles(), harness.cluster.simulation.get_network());
         harness.commit(&leader, (0..10).map(|id| create_put(id, "open"))).await;
         network.partition(std::slice::from_ref(&leader.host), std::slice::from_ref(&stale.host));

@@ -1,18 +1,15 @@
 //! The change feed across a split.
 
-use raftsearch_model::{ChangesRequest, FeedStart, FormatVersion, Operation};
-use raftsearch_node::Tuning;
-use raftsearch_simulator::Cluster;
+use raftsearch_model::{ChangesRequest, FeedStart, Operation};
 
 use crate::harness::*;
 use crate::split_support::*;
 
 /// Purges between the two pages that read the children, of which the first has returned the only deletion.
-fn purge_between_children(held_version: Option<FormatVersion>) {
-    let create_cluster =
-        |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), held_version);
+#[test]
+fn purge_of_a_deletion_that_one_child_has_returned_expires_no_cursor_in_its_sibling() {
     for id in 0..4 {
-        run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
+        run_scenario(0..1, (1, 3), async |harness| {
             harness.create_tenant_collection(1, 3).await;
             let member = harness.cluster.get_member(1);
             let read_page = async |start| {
@@ -31,15 +28,4 @@ fn purge_between_children(held_version: Option<FormatVersion>) {
             assert_eq!(read_page(FeedStart::Cursor(page.cursor)).await.changes, []);
         });
     }
-}
-
-#[test]
-fn purge_of_a_deletion_that_one_child_has_returned_expires_no_cursor_in_its_sibling() {
-    purge_between_children(None);
-}
-
-#[test]
-#[should_panic(expected = "the cursor is valid")]
-fn purge_expires_no_cursor_in_the_sibling_of_a_split_of_version_4() {
-    purge_between_children(Some(FormatVersion::V4));
 }

@@ -138,10 +138,8 @@ fn split_that_loses_its_majority_refuses_writes_and_blocks_no_other() {
 
 #[test]
 fn drop_finishes_from_each_step_of_a_slow_split() {
-    for (step, held_version) in SplitStep::ALL.into_iter().flat_map(|it| [(it, None), (it, Some(FormatVersion::V4))]) {
-        let create_cluster =
-            |simulation| Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), held_version);
-        run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
+    for step in SplitStep::ALL {
+        run_scenario(0..2, (1, 3), async |harness| {
             let member = harness.cluster.get_member(1);
             harness.create_tenant_collection(1, 3).await;
             harness.set_disk_latency(Duration::from_millis(400));

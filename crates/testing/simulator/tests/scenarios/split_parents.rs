@@ -348,55 +348,6 @@ fn replaced_node_keeps_its_parent_while_the_running_nodes_of_a_child_lack_it() {
     });
 }
 
-/// The children of such splits have no ancestry. The recovery keeps the metadata of a node that has missed all of them.
-#[test]
-fn parents_of_version_4_are_deleted_and_no_recovery_needs_them() {
-    let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 5, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
-    };
-    run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
-        let cluster = harness.cluster;
-        harness.create_tenant_collection(1, 1).await;
-        let members = cluster.list_members();
-        let host = members.iter().find(|it| harness.has_replica(it, GroupId(2))).unwrap();
-        let leader = get_metadata_replica(host).get_leader().unwrap();
-        let stale = members.iter().find(|it| ![host.id, leader].contains(&it.id)).unwrap();
-        // The metadata does not reach the node for about a second.
-        cluster.simulation.get_network().block_link(&cluster.get_member(leader).host, &stale.host);
-        for shard in 0..3 {
-            split_shard(host, shard).await;
-        }
-        assert!(harness.has_replica(host, GroupId(2)));
-        call_node(host, async |node| node.finish_upgrade().await).await.unwrap();
-        stale.host.pause();
-        for group in 2..5 {
-            harness.wait_for_deletion(host, GroupId(group)).await;
-        }
-        let list_ranges = async || Vec::from_iter(list_shards(host).await.into_iter().map(|it| (it.shard, it.range)));
-        let ranges = list_ranges().await;
-        let shards = list_shards(host).await;
-        let tokens = put_tickets(host, 0..TENANT_COUNT, "closed").await;
-        let is_kept = |&id: &usize| shards.iter().any(|it| it.shard == tokens[id].shard && it.leader == Some(host.id));
-        harness.sleep_millis(100).await;
-        // Only the last split has a child left.
-        let multiraft = cluster.get_multiraft(host.id).unwrap();
-        [5, 6].map(GroupId).into_iter().for_each(|group| multiraft.delete_replica(group, 1));
-        let kept_ids = (0..TENANT_COUNT).filter(|id| is_kept(id) && tokens[*id].shard >= 5).collect();
-        harness.sleep_millis(100).await;
-        stale.host.cut_power();
-        let recover = async |lost_nodes: &[NodeId]| {
-            assert!(get_metadata_replica(stale).get_applied_index() < get_metadata_replica(host).get_applied_index());
-            let (lost_nodes, source_node) = (lost_nodes.to_vec(), Some(stale.id));
-            let request = RecoveryRequest { lost_nodes, source_node, accept_data_loss: true, ..Default::default() };
-            let report = call_node(host, async move |node| node.force_recovery(&request).await).await.unwrap();
-            assert_eq!((report.groups[0].node, report.skipped), (stale.id, Vec::new()));
-            assert_eq!(list_ranges().await, ranges);
-            assert_eq!(harness.list_tenants(host, 0..TENANT_COUNT, "closed").await, kept_ids);
-        };
-        harness.lose_other_nodes(&[host.clone(), stale.clone()], recover).await;
-    });
-}
-
 /// The check `parent` first sees the deletion after the restart, when the other nodes have no file of the empty children.
 #[test]
 fn power_loss_just_after_the_deletion_of_a_parent_loses_no_child() {

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use raftsearch_model::{
-    CollectionRequest, ErrorCode, FormatVersion, NodeId, Operation, RecoveryCause, RecoveryReport, RecoveryRequest,
-    ShardId, ShardStatus, get_epoch,
+    CollectionRequest, ErrorCode, NodeId, Operation, RecoveryCause, RecoveryReport, RecoveryRequest, ShardId,
+    ShardStatus, get_epoch,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
@@ -20,14 +20,10 @@ use crate::forced_recovery::recover_groups;
 use crate::harness::*;
 use crate::split_support::*;
 
-/// Runs `scenario` on `node_count` nodes, with splits that have ids and with those of version 4.
-fn run_at_both_versions(seeds: std::ops::Range<u64>, node_count: u64, scenario: impl AsyncFn(&Harness)) {
-    for held_version in [None, Some(FormatVersion::V4)] {
-        let create_cluster = |simulation| {
-            Cluster::with_held_version(simulation, node_count, 0, Tuning::create_for_simulation(), held_version)
-        };
-        run_scenario_on(seeds.clone(), create_cluster, (1, 3), &scenario);
-    }
+/// Runs `scenario` on `node_count` nodes.
+fn run_on_nodes(seeds: std::ops::Range<u64>, node_count: u64, scenario: impl AsyncFn(&Harness)) {
+    let create_cluster = |simulation| Cluster::new(simulation, node_count, 0, Tuning::create_for_simulation());
+    run_scenario_on(seeds, create_cluster, (1, 3), scenario);
 }
 
 fn has_replica(shard: &ShardStatus, node: NodeId) -> bool {
@@ -84,7 +80,7 @@ impl Harness<'_> {
 
 #[test]
 fn recovery_leaves_the_children_of_a_running_split_alone() {
-    run_at_both_versions(0..2, 3, async |harness| {
+    run_on_nodes(0..2, 3, async |harness| {
         harness.create_tenant_collection(1, 3).await;
         let ([first, slow, slower], is_finished) =
             ([1, 2, 3].map(|id| harness.cluster.get_member(id)), Cell::new(false));
@@ -111,7 +107,7 @@ fn recovery_leaves_the_children_of_a_running_split_alone() {
 
 #[test]
 fn children_that_kept_their_majority_survive_an_interrupted_recovery_of_the_metadata() {
-    run_at_both_versions(0..2, 5, async |harness| {
+    run_on_nodes(0..2, 5, async |harness| {
         let tokens = harness.create_tenant_collection(5, 3).await;
         let (parent, leader, survivors) = harness.isolate_metadata(2).await;
         let ids = BTreeSet::from_iter((0..TENANT_COUNT).filter(|&id| tokens[id].shard == parent));
@@ -150,7 +146,7 @@ fn children_that_kept_their_majority_survive_an_interrupted_recovery_of_the_meta
 
 #[test]
 fn parent_whose_split_is_only_in_its_log_keeps_its_documents() {
-    run_at_both_versions(0..2, 3, async |harness| {
+    run_on_nodes(0..2, 3, async |harness| {
         let tokens = harness.create_tenant_collection(3, 2).await;
         let (parent, leader, survivors) = harness.isolate_metadata(1).await;
         let multiraft = harness.cluster.get_multiraft(survivors[0].id).unwrap();
@@ -223,7 +219,7 @@ fn children_of_a_recovered_parent_replace_its_lost_nodes() {
 
 #[test]
 fn split_survives_although_nothing_is_left_of_an_earlier_one() {
-    run_at_both_versions(0..2, 5, async |harness| {
+    run_on_nodes(0..2, 5, async |harness| {
         let tokens = harness.create_tenant_collection(5, 3).await;
         let shards = list_shards(&harness.cluster.get_member(1)).await;
         let (parent, leader, survivors) = harness.isolate_metadata(1).await;
@@ -246,7 +242,7 @@ fn split_survives_although_nothing_is_left_of_an_earlier_one() {
 #[test]
 fn documents_of_an_ancestor_are_kept_or_given_up_only_on_request() {
     for is_kept in [true, false] {
-        run_at_both_versions(0..1, 4, async |harness| {
+        run_on_nodes(0..1, 4, async |harness| {
             let tokens = harness.create_tenant_collection(1, 3).await;
             let replicas = list_shards(&harness.cluster.get_member(1)).await.remove(0).replicas;
             let [replaced, other] = [0, 1].map(|rank| harness.cluster.get_member(replicas[rank].node));
@@ -308,7 +304,7 @@ fn recover_with_replaced_node(survivor_count: usize) {
     const SHARD_COUNT: u32 = 12;
     /// The groups of the metadata and of the harness's collection precede those of the test's collection.
     const FIRST_GROUP: u64 = 2;
-    run_at_both_versions(0..1, 5, async |harness| {
+    run_on_nodes(0..1, 5, async |harness| {
         let (cluster, member, replaced) =
             (harness.cluster, harness.cluster.get_member(1), harness.cluster.get_member(5));
         let old_tokens = harness.create_tenant_collection(SHARD_COUNT, 3).await;
@@ -332,15 +328,11 @@ fn recover_with_replaced_node(survivor_count: usize) {
                 let find_replica = |node: &SimulatedNode| cluster.get_multiraft(node.id)?.get_replica(parent);
                 children.into_iter().find_map(|child| {
                     let mut nodes = cluster.list_members();
-                    // From version 5, no running node has the parent.
-                    let is_deleted = nodes.iter().all(|node| find_replica(node).is_none());
-                    assert_eq!(is_deleted, member.get_node().unwrap().get_cluster_version() >= Some(FormatVersion::V5));
-                    let is_leader = |node: &SimulatedNode| is_deleted || find_replica(node).unwrap().is_leader();
-                    nodes.retain(|node| node.id != replaced.id && (is_deleted || find_replica(node).is_some()));
+                    assert!(nodes.iter().all(|node| find_replica(node).is_none()), "a running node has the parent");
+                    nodes.retain(|node| node.id != replaced.id);
                     nodes.retain(|node| !has_shard(std::slice::from_ref(node), child));
-                    nodes.sort_by_key(|node| !is_leader(node));
                     nodes.truncate(survivor_count);
-                    (nodes.len() == survivor_count && is_leader(&nodes[0])).then_some(nodes)
+                    (nodes.len() == survivor_count).then_some(nodes)
                 })
             };
             let survivors = splits.iter().find_map(find_survivors).expect("a child has moved away from its parent");
@@ -390,7 +382,7 @@ fn replaced_node_supplies_exactly_the_skipped_shards_if_a_parent_has_kept_its_ma
 
 #[test]
 fn source_node_does_not_replace_the_newer_replica_that_an_interrupted_attempt_has_chosen() {
-    run_at_both_versions(0..1, 5, async |harness| {
+    run_on_nodes(0..1, 5, async |harness| {
         let (cluster, [survivor, stale]) = (harness.cluster, [1, 5].map(|id| harness.cluster.get_member(id)));
         harness.create_tenant_collection(1, 5).await;
         stale.host.kill();

@@ -85,18 +85,3 @@ fn lost_positions_are_refused_although_their_shard_numbers_are_in_use_again() {
         });
     }
 }
-
-#[test]
-fn feed_cursor_of_a_lost_split_expires_at_version_4() {
-    let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
-    };
-    run_scenario_on(0..1, create_cluster, (1, 3), async |harness| {
-        let (parent, member) = (harness.create_tenant_collection(2, 3).await[0].shard, harness.cluster.get_member(1));
-        let (token, cursor) = harness.lose_split(parent, 0, None).await;
-        assert!(token.split_id.is_absent() && cursor.split_digest.is_absent());
-        split_shard(&member, 1 - parent).await;
-        let error = read_cursor(&member, 0, FeedStart::Cursor(cursor)).await.unwrap_err();
-        assert_eq!(error.code, ErrorCode::CursorExpired);
-    });
-}

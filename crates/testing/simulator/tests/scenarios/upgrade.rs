@@ -18,7 +18,7 @@ use crate::harness::*;
 const TIMEOUT: Duration = Duration::from_secs(40);
 
 fn create_held_cluster(simulation: Simulation) -> Cluster {
-    Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
+    Cluster::with_held_version(simulation, 3, 0, Tuning::create_for_simulation(), Some(FormatVersion::V5))
 }
 
 fn run_held_scenario(scenario: impl AsyncFn(&Harness)) {
@@ -40,7 +40,7 @@ async fn upgrade_without(harness: &Harness<'_>, leader: &SimulatedNode, stale: &
     futures::join!(upgrade, cut_link).0.unwrap().unwrap();
 }
 
-/// Writes a ticket that [`count_notes`] finds only from version 5.
+/// Writes a ticket that [`count_notes`] finds.
 async fn write_ticket_with_note(harness: &Harness<'_>, member: &SimulatedNode) {
     let text = Some(Text::Fields(vec![("note".into(), "open".into())]));
     let put = Operation { change: Change::Put(Content { text, ..Content::default() }), ..create_delete(1) };
@@ -132,10 +132,10 @@ fn a_node_that_missed_the_upgrade_accepts_a_conditional_write() {
 }
 
 #[test]
-fn a_node_that_lags_behind_the_rise_from_version_3_refuses_no_request_for_its_version() {
+fn a_node_that_lags_behind_the_rise_from_version_4_refuses_no_request_for_its_version() {
     for seed in 0..3 {
         let tuning = Tuning::create_for_simulation();
-        let cluster = Cluster::with_held_version(Simulation::new(seed), 3, 0, tuning, Some(FormatVersion::V3));
+        let cluster = Cluster::with_held_version(Simulation::new(seed), 3, 0, tuning, Some(FormatVersion::V4));
         cluster.run(async {
             cluster.simulation.sleep(Duration::from_secs(3)).await;
             let leader = get_metadata_replica(&cluster.get_member(1)).get_leader().unwrap();
@@ -149,10 +149,10 @@ fn a_node_that_lags_behind_the_rise_from_version_3_refuses_no_request_for_its_ve
             cluster.simulation.get_network().set_link_conditions(&leader.host, &lagging.host, conditions);
             let get_version = |member: &SimulatedNode| member.get_node().unwrap().get_cluster_version().unwrap();
             let list_after_rise = async {
-                while get_version(&leader) == FormatVersion::V3 {
+                while get_version(&leader) == FormatVersion::V4 {
                     cluster.simulation.sleep(Duration::from_millis(1)).await;
                 }
-                assert_eq!(get_version(&lagging), FormatVersion::V3);
+                assert_eq!(get_version(&lagging), FormatVersion::V4);
                 lagging.call(TIMEOUT, list_collections).await.unwrap()
             };
             let upgrade = leader.call(TIMEOUT, async |node: Node| node.finish_upgrade().await);
@@ -166,7 +166,7 @@ fn a_node_that_lags_behind_the_rise_from_version_3_refuses_no_request_for_its_ve
 fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
     let create_cluster = |simulation| {
         let tuning = Tuning { slot_mode: SlotMode::Always, ..Tuning::create_for_simulation() };
-        Cluster::with_held_version(simulation, 3, 0, tuning, Some(FormatVersion::V4))
+        Cluster::with_held_version(simulation, 3, 0, tuning, Some(FormatVersion::V5))
     };
     run_scenario_on(0..1, create_cluster, (3, 3), async |harness| {
         let [leader, entry, stale] = harness.list_metadata_roles();
@@ -179,7 +179,7 @@ fn a_slot_owner_that_missed_the_upgrade_scores_no_search_of_an_upgraded_node() {
             harness.sleep_millis(1).await;
         }
         let versions = [&entry, &stale].map(|member| member.get_node().unwrap().get_cluster_version().unwrap());
-        assert_eq!(versions, [FormatVersion::LATEST, FormatVersion::V4]);
+        assert_eq!(versions, [FormatVersion::LATEST, FormatVersion::V5]);
         assert_eq!(hit_counts, [1; 30]);
         harness.cluster.simulation.get_network().heal();
     });
@@ -191,7 +191,7 @@ fn a_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version() {
         let [leader, _, stale] = harness.list_metadata_roles();
         write_ticket_with_note(harness, &leader).await;
         let count_hits = async |member| count_notes(member, Consistency::Local).await.unwrap().unwrap();
-        assert_eq!(count_hits(&stale).await, 0);
+        assert_eq!(count_hits(&stale).await, 1);
         upgrade_without(harness, &leader, &stale).await;
         let error = count_notes(&stale, Consistency::Local).await.unwrap().unwrap_err();
         assert_eq!(error.code, ErrorCode::NoQuorum);
@@ -206,7 +206,7 @@ fn a_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version() {
 #[test]
 fn a_drained_node_that_missed_the_upgrade_ranks_no_search_by_the_previous_version() {
     let create_cluster = |simulation| {
-        Cluster::with_held_version(simulation, 4, 0, Tuning::create_for_simulation(), Some(FormatVersion::V4))
+        Cluster::with_held_version(simulation, 4, 0, Tuning::create_for_simulation(), Some(FormatVersion::V5))
     };
     run_scenario_on(0..4, create_cluster, (2, 3), async |harness| {
         let (cluster, [member, drained]) = (harness.cluster, [1, 4].map(|node| harness.cluster.get_member(node)));
