@@ -141,9 +141,6 @@ def test_copies_keep_the_chunks(cluster, client, tickets, tmp_path):
         assert client.open_collection(name).search(vector=[0, 1], consistency="linearizable").hits[0].score == 1
     # That release would restore the documents without their chunks.
     assert run_command("check-backup", tmp_path / "backups", binary=get_release_binary(3)).returncode != 0
-    for arguments in [("backup", tmp_path / "old"), ("export", "tickets", tmp_path / "old.jsonl")]:
-        result = run_command(*arguments, *url, binary=get_release_binary(3))
-        assert result.returncode != 0 and "documents with chunks" in result.stderr
 
 
 def test_import_keeps_other_values_of_the_column_chunks_as_metadata_on_request(cluster, tickets, tmp_path):

@@ -14,7 +14,7 @@
 The put is checked in log order, so its operation carries a guard, from version 5 on. The fingerprint of an idempotency key leaves the guard out. Otherwise a retry across the upgrade of the cluster or the client would be a conflict.
 A read before each put would have worked at version 4, but would miss a chunk that arrives in between.
 
-**Tests.** `tests/test_earlier_clients.py`. The process tests' HTTP client now sends the header by default.
+**Tests.** `tests/test_client_version.py`. The process tests' HTTP client now sends the header by default.
 
 **Cost.** `curl` needs the header to scroll documents with chunks, and the header or `"chunks": []` to replace one. A put without the header looks its document up once more; that was not timed.
 

@@ -14,8 +14,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | A slow survivor of the loss of a zone | `known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
-| A proxy's URL limit below version 5 | A case of `test_url_length_of_a_copy_is_independent_of_the_shard_count` |
-| A purge in the child of a split of version 4 | The `should_panic` scenario of `split_feed.rs` |
+| A purge in the child of a split of version 4 | None, because the simulator cannot split at that version any more |
 | Searches after a split at 70% load | `child_begins_without_the_rows_of_its_sibling`, for one of its causes |
 
 A bug with several triggers or symptoms has a test for at least one: a reindex on slow disks only for 500 ms.

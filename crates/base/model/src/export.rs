@@ -124,5 +124,5 @@ pub struct CopyResponse {
     pub copy_token: Option<String>,
 }
 
-/// The request header in which a client states the latest format version whose documents it can represent.
+/// The request header by which a client shows that it knows chunks, so that its puts may remove them.
 pub const CLIENT_VERSION_HEADER: &str = "raftsearch-client-version";

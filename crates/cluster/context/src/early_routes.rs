@@ -7,7 +7,7 @@ use event_listener::{Event, EventListener};
 use parking_lot::Mutex;
 use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::{ClusterState, SplitDecision, SplitRoute};
-use raftsearch_model::{CollectionId, FormatVersion, ShardId, get_epoch};
+use raftsearch_model::{CollectionId, ShardId, get_epoch};
 use raftsearch_multiraft::GroupId;
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{ShardDescriptor, SplitRecord};
@@ -104,9 +104,6 @@ impl MemberContext {
 
     /// Routes the splits of `routes` that their nodes know of. It needs no metadata majority.
     pub async fn follow_remote_splits(&self, routes: &CollectionRoutes, deadline: Instant) {
-        if self.catalog.get_cluster_version() < FormatVersion::V5 {
-            return;
-        }
         let epoch = get_epoch(self.catalog.get_state().index);
         let splits = self.coordinator.fetch_split_routes(routes, deadline).await;
         let current_splits = splits.iter().filter(|&&(node_epoch, _)| node_epoch == epoch);

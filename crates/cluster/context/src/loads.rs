@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use raftsearch_model::{FormatVersion, NodeId};
+use raftsearch_model::NodeId;
 use raftsearch_protocol::loads::{LoadRequest, ReplicaLoad};
 use raftsearch_protocol::services::LOAD_SERVICE;
 use raftsearch_protocol::{decode_control, encode_control};
@@ -49,10 +49,10 @@ impl MemberContext {
         });
     }
 
-    /// Returns the loads of the replicas on `node`. There are none if it does not answer, or below cluster version 4.
+    /// Returns the loads of the replicas on `node`. There are none if it does not answer.
     pub async fn fetch_loads(&self, node: NodeId, request: LoadRequest) -> Vec<ReplicaLoad> {
         let version = self.catalog.get_cluster_version();
-        if version < FormatVersion::V4 || !self.multiraft.is_node_alive(node) {
+        if !self.multiraft.is_node_alive(node) {
             return Vec::new();
         }
         if node == self.config.id {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use raftsearch_metadata::Collection;
-use raftsearch_model::{Error, ErrorCode, FormatVersion, NodeId, Result, ShardId};
+use raftsearch_model::{Error, ErrorCode, NodeId, Result, ShardId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::SPLIT_ADMISSION_SERVICE;
 use raftsearch_protocol::splits::{ReadinessRequest, SplitReadiness};
@@ -50,19 +50,10 @@ impl MemberContext {
         if !self.multiraft.is_node_alive(node) {
             return refuse(ErrorCode::NoQuorum, "is down");
         }
-        if self.may_run_earlier_release(node) {
-            return refuse(ErrorCode::NoQuorum, "runs an earlier release, which cannot reserve disk space; upgrade it");
-        }
         let (payload, deadline) = (encode_control(version, &request), self.runtime.now() + CALL_TIMEOUT);
         let transport = self.multiraft.get_transport();
         let reply = transport.call(node, Lane::Request, SPLIT_ADMISSION_SERVICE, &payload, deadline).await;
         reply.ok().and_then(|bytes| decode_control(&bytes)).map_or(SplitReadiness::Undecided, |(_, it)| it)
-    }
-
-    fn may_run_earlier_release(&self, node: NodeId) -> bool {
-        node != self.config.id
-            && self.catalog.get_cluster_version() < FormatVersion::V5
-            && self.multiraft.get_identity().get_peer_version(node) < Some(FormatVersion::V5.into())
     }
 
     /// Fails unless the nodes of `shard` have the resources to split it now. It reserves nothing.
@@ -81,12 +72,8 @@ impl MemberContext {
                 SplitReadiness::Refused(error) => error,
                 _ => Error::new(ErrorCode::NoQuorum, format!("node {node} does not answer")),
             };
-            // A snapshot saves no memory. Below version 5, every voter derives the children.
-            let is_binding = error.code == ErrorCode::TooLarge
-                || self.catalog.get_cluster_version() < FormatVersion::V5
-                    && self.multiraft.is_node_alive(node)
-                    && (error.code == ErrorCode::DiskFull || self.may_run_earlier_release(node));
-            if is_binding {
+            // A snapshot saves no memory.
+            if error.code == ErrorCode::TooLarge {
                 return Err(combine_split_refusals(shard, vec![error]));
             }
             errors.push(error);

@@ -19,7 +19,7 @@ use raftsearch_context::MemberContext;
 use raftsearch_replica::Service;
 use tokio::sync::Notify;
 
-pub use self::restore_fences::{commit_restore_fence, fence_generations};
+pub use self::restore_fences::commit_restore_fence;
 
 /// Runs the tasks of the metadata leader, and this node's part of each reindex and split.
 pub async fn run_controller(member: &MemberContext, service: &Service) -> Infallible {

@@ -39,7 +39,7 @@ pub async fn commit_restore_fence(member: &MemberContext, fence: &RestoreFence, 
 
 /// Fences the writes that found their job before `metadata_index`, in each live collection that has or had one of
 /// the generations `ids`.
-pub async fn fence_generations(
+async fn fence_generations(
     member: &MemberContext,
     ids: Vec<CollectionId>,
     metadata_index: LogIndex,

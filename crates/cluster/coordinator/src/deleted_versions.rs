@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use raftsearch_model::{
-    ChangesRequest, ExportedVersion, FormatVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId, Token,
-    VersionPage,
+    ChangesRequest, ExportedVersion, LogIndex, MAX_IMPORTED_VERSIONS, Result, ShardId, Token, VersionPage,
 };
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{Command, DeletedVersion, WriteOrigin, decode_output};
@@ -66,7 +65,7 @@ impl Coordinator {
                 None => routes.shard_map.iter_shards().for_each(add_version),
             }
         }
-        let create_command = |batch| match origin.filter(|_| self.get_cluster_version() >= FormatVersion::V5) {
+        let create_command = |batch| match origin {
             Some(origin) => Command::RestoreVersions(batch, origin.clone()),
             None => Command::RaiseVersions(batch),
         };

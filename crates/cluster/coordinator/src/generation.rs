@@ -27,8 +27,6 @@ pub struct Generation {
     pub is_earlier_alias_target: bool,
     /// Whether the shards began at format version 1.
     pub began_at_version_1: bool,
-    /// Whether some shards have been split, and still have groups. They do only below version 5.
-    pub has_parent_groups: bool,
     /// All replaced generations.
     pub lineage: Arc<Lineage>,
     /// The replaced generations that still remember their idempotency keys, oldest first.
@@ -40,7 +38,6 @@ pub struct Generation {
 impl PartialEq for Generation {
     fn eq(&self, other: &Self) -> bool {
         (self.is_closed, self.is_retired, &self.lineage) == (other.is_closed, other.is_retired, &other.lineage)
-            && self.has_parent_groups == other.has_parent_groups
             && self.new_children == other.new_children
             && self.retired_routes.iter().map(Arc::as_ptr).eq(other.retired_routes.iter().map(Arc::as_ptr))
     }
@@ -71,12 +68,6 @@ impl CollectionRoutes {
         retired_routes.extend_from_slice(&self.generation.retired_routes);
         let generation = Generation { retired_routes, ..self.generation.clone() };
         Ok(Self { generation, ..self.derive_routes(self.settings.clone())? })
-    }
-
-    /// Returns the shards whose groups take part in purges and drops, by ascending id.
-    pub fn iter_placed_shards(&self) -> impl Iterator<Item = ShardId> {
-        let shards = 0..self.shard_map.get_id_limit() as ShardId;
-        shards.filter(|&shard| self.generation.has_parent_groups || self.shard_map.has_shard(shard))
     }
 
     /// Returns whether `token` is from these shards or from some that they have replaced.

@@ -88,9 +88,6 @@ pub trait Cluster: Send + Sync {
     /// Returns a version that every member supports. It never falls.
     fn get_version(&self) -> FormatVersion;
 
-    /// Returns whether a member may run a release that lacks format version 5.
-    fn has_earlier_release(&self) -> bool;
-
     /// Returns the metadata index of the last change of synonyms that this node has applied.
     fn get_synonym_index(&self) -> LogIndex;
 
@@ -179,11 +176,6 @@ impl Coordinator {
     /// Returns the cluster version, which never falls. It costs one atomic load.
     pub fn get_cluster_version(&self) -> FormatVersion {
         self.cluster.get_version()
-    }
-
-    /// See [`Cluster::has_earlier_release`].
-    pub fn has_earlier_release(&self) -> bool {
-        self.cluster.has_earlier_release()
     }
 
     /// Returns whether `node` is alive and has no recent late or failed call.

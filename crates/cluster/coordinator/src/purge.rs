@@ -127,7 +127,8 @@ impl Coordinator {
         create_command: impl Fn(ShardId) -> Command,
         deadline: Instant,
     ) -> Result<()> {
-        let shards = Vec::from_iter(routes.iter_placed_shards().filter(|&it| round.find_index(routes, it).is_none()));
+        let shards =
+            Vec::from_iter(routes.shard_map.iter_shards().filter(|&it| round.find_index(routes, it).is_none()));
         let proposals = shards.iter().map(|&shard| {
             let action = LeaderAction::Propose(create_command(shard).encode());
             self.offer_to_leader(routes.get_group(shard), action, deadline, deadline)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
-use raftsearch_model::{ErrorCode, FormatVersion, NodeId, ReplicaState, ReplicaStatus, Result, ShardId, ShardStatus};
+use raftsearch_model::{ErrorCode, NodeId, ReplicaState, ReplicaStatus, Result, ShardId, ShardStatus};
 use raftsearch_runtime::Instant;
 
 use crate::protocol::{ReplicaReport, Request, Response};
@@ -97,7 +97,7 @@ impl Coordinator {
         let nodes: BTreeSet<_> =
             shards.iter().flat_map(|&shard| routes.get_group(shard).get_placement().nodes.clone()).collect();
         let is_partial = shards.len() < routes.shard_map.count_shards() as usize;
-        let request = &match is_partial && !with_digest && self.get_cluster_version() >= FormatVersion::V5 {
+        let request = &match is_partial && !with_digest {
             true => Request::DescribeShards { collection: routes.first_group, shards: shards.to_vec() },
             false => Request::Describe { collection: routes.first_group, with_digest },
         };

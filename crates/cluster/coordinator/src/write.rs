@@ -107,19 +107,14 @@ impl Coordinator {
     /// remain, so that entry also removes their documents.
     pub async fn drop_shards(&self, routes: &CollectionRoutes, is_retained: bool, deadline: Instant) -> Result<()> {
         let entry = if is_retained { Command::DropDocuments } else { Command::Drop }.encode();
-        let shards = routes.iter_placed_shards();
-        let (live_shards, parents): (Vec<_>, Vec<_>) = shards.partition(|&shard| routes.shard_map.has_shard(shard));
-        // A dropped parent derives no children, so they come first.
-        for shards in [live_shards, parents] {
-            let calls = shards.into_iter().map(async |shard| {
-                let action = LeaderAction::Propose(entry.clone());
-                let result = self.call_leader(routes.get_group(shard), action, deadline).await;
-                (!matches!(result, Ok(_) | Err(LeaderFailure::Dropped))).then_some(shard)
-            });
-            let open_shards = Vec::from_iter(join_all(calls).await.into_iter().flatten());
-            if !open_shards.is_empty() {
-                return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, open_shards));
-            }
+        let calls = routes.shard_map.iter_shards().map(async |shard| {
+            let action = LeaderAction::Propose(entry.clone());
+            let result = self.call_leader(routes.get_group(shard), action, deadline).await;
+            (!matches!(result, Ok(_) | Err(LeaderFailure::Dropped))).then_some(shard)
+        });
+        let open_shards = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+        if !open_shards.is_empty() {
+            return Err(routes.create_shard_error(ErrorCode::ShardsUnreachable, open_shards));
         }
         Ok(())
     }

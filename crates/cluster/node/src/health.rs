@@ -8,9 +8,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use raftsearch_context::has_disputed_results;
 use raftsearch_metadata::{ClusterState, Liveness, plan_metadata_voters};
-use raftsearch_model::{
-    ClusterHealth, FormatVersion, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety,
-};
+use raftsearch_model::{ClusterHealth, HealthCode, HealthReason, HealthStatus, NodeId, ShardId, StopSafety};
 use raftsearch_multiraft::{Configuration, GroupId, MultiRaft, NodeProblems, ProbeResult, ReplicaId};
 use raftsearch_protocol::decode_control;
 use raftsearch_protocol::health::{NodeReport, REQUEST, ReplicaHealth, encode_reply};
@@ -57,10 +55,7 @@ pub(crate) fn register_service(member: &Arc<Member>) {
         if let Some((version, REQUEST)) = decode_control(&request.payload) {
             member.runtime.clone().spawn(async move {
                 let report = create_probed_report(&member).await;
-                let mut problems = member.multiraft.get_problems();
-                if member.catalog.get_cluster_version() < FormatVersion::V5 {
-                    problems.blocked_snapshot_groups.clear();
-                }
+                let problems = member.multiraft.get_problems();
                 request.responder.respond(&encode_reply(version, &report, &problems));
             });
         }
@@ -75,7 +70,7 @@ async fn create_probed_report(member: &Member) -> NodeReport {
         multiraft.probe_disk_and_links(multiraft.list_voting_peers()).await;
     report.replicas.values_mut().for_each(|replica| replica.is_ready &= !is_disk_stalled);
     report.live_peers.iter_mut().for_each(|peers| peers.retain(|peer| !stalled_peers.contains(peer)));
-    report.is_disk_stalled = is_disk_stalled && member.catalog.get_cluster_version() >= FormatVersion::V5;
+    report.is_disk_stalled = is_disk_stalled;
     report
 }
 

@@ -93,16 +93,6 @@ impl Cluster for Peers {
         self.0.catalog.get_cluster_version()
     }
 
-    fn has_earlier_release(&self) -> bool {
-        let multiraft = &self.0.multiraft;
-        let is_earlier = |&node: &NodeId| match multiraft.get_identity().get_peer_version(node) {
-            Some(version) => version < FormatVersion::V5.into(),
-            // A relay carries calls to a node that has had no handshake with this one.
-            None => node != multiraft.get_node_id() && multiraft.is_node_alive(node),
-        };
-        self.get_version() < FormatVersion::V5 && self.0.catalog.get_state().nodes.keys().any(is_earlier)
-    }
-
     fn get_last_aborted_switch(&self, id: CollectionId) -> Option<LogIndex> {
         let state = self.0.catalog.get_state();
         let current = state.find_successor(id).filter(|current| current.id == id)?;

@@ -97,7 +97,7 @@ impl Service {
     fn refuse_without_quorum(&self, group: GroupId) -> Refusal {
         let (state, own_node) = (self.catalog.get_state(), self.multiraft.get_node_id());
         let target = state.find_placement(group).map(|placement| &placement.target);
-        let target = target.filter(|it| state.version >= FormatVersion::V5 && !it.voters.contains(&own_node));
+        let target = target.filter(|it| !it.voters.contains(&own_node));
         let mut nodes = target.into_iter().flat_map(|it| it.preferred_leader.iter().chain(&it.voters)).copied();
         nodes.find(|&node| self.multiraft.is_node_alive(node)).map_or(Refusal::NoQuorum, Refusal::Moved)
     }
@@ -203,10 +203,7 @@ impl Service {
     fn describe_missing_majority(&self, handle: &ReplicaHandle) -> Refusal {
         // A leader without contact may be the only replica that is cut off.
         let is_final = handle.is_leader() && handle.has_quorum_contact() && handle.lacks_storing_majority();
-        match is_final && self.catalog.get_cluster_version() >= FormatVersion::V5 {
-            true => Refusal::NoStoringMajority,
-            false => Refusal::NoQuorum,
-        }
+        if is_final { Refusal::NoStoringMajority } else { Refusal::NoQuorum }
     }
 
     async fn get_document(

@@ -61,6 +61,8 @@ impl Service {
         let purge = async |awaited: &mut String| {
             *awaited = "the metadata, and the removal of dropped shards".into();
             self.purge_dropped_collections(name.as_deref().filter(|_| is_final), deadline).await?;
+            // Below that version, the parents of splits have files that this purge would not wait for.
+            ensure!(self.catalog.get_state().removes_parents(), "its metadata is below cluster version 5");
             let Some(routes) = &routes else {
                 return if is_final { self.finish_purge(first_group, Vec::new()).await } else { Ok(true) };
             };
@@ -74,7 +76,7 @@ impl Service {
             self.finish_purge(first_group, handles).await
         };
         let mut entries = Vec::from_iter(routes.iter().flat_map(|routes| {
-            routes.iter_placed_shards().filter_map(|shard| {
+            routes.shard_map.iter_shards().filter_map(|shard| {
                 let index = routes.shard_map.iter_ancestry(shard).find_map(|(it, _)| indexes.get(it as usize))?;
                 Some((GroupId(routes.shard_map.get_group(shard)), *index))
             })
@@ -135,9 +137,13 @@ impl Service {
                 self.discard_deleted_parent(collection, shard).await?
             };
             if is_finished {
-                pending.extend(shard_map.find_children(shard).into_iter().flatten().filter_map(|child| {
-                    Some((child, indexes.get(child as usize).copied().or(state.removes_parents().then_some(index))?))
-                }));
+                pending.extend(
+                    shard_map
+                        .find_children(shard)
+                        .into_iter()
+                        .flatten()
+                        .map(|child| (child, indexes.get(child as usize).copied().unwrap_or(index))),
+                );
             } else {
                 // The other shards go first, because further splits would otherwise always be ahead.
                 deferred.push((shard, index));
@@ -177,9 +183,7 @@ impl Service {
             self.runtime.sleep(BUILD_POLL_INTERVAL).await;
         }
         // The checkpoint of a later split has none of the old files, but that of an earlier one may.
-        if replica.handle.is_closed()
-            || (self.catalog.get_state().removes_parents() && replica.reader.get_split().is_some())
-        {
+        if replica.handle.is_closed() || replica.reader.get_split().is_some() {
             *awaited = split_description;
             return Ok(false);
         }
@@ -393,7 +397,7 @@ impl Service {
         // Earlier rounds have cleared the shards that a reindex has replaced, but this node may have restarted since.
         let routes = self.catalog.snapshot.load().entries.get(&first_group).map(|entry| entry.routes.clone());
         for retired in routes.iter().flat_map(|routes| &routes.generation.retired_routes) {
-            let retired_groups = retired.iter_placed_shards().map(|shard| retired.shard_map.get_group(shard));
+            let retired_groups = retired.shard_map.iter_shards().map(|shard| retired.shard_map.get_group(shard));
             for handle in retired_groups.filter_map(|group| self.multiraft.get_replica(GroupId(group))) {
                 while !handle.is_ready() && self.runtime.now() < self.start_time + START_TIMEOUT {
                     self.runtime.sleep(START_POLL_INTERVAL).await;
@@ -415,7 +419,7 @@ impl Service {
                 return Ok(false);
             }
         }
-        if let Some(routes) = routes.filter(|_| state.removes_parents()) {
+        if let Some(routes) = routes {
             self.discard_files_of_splits(routes.id).await?;
         }
         // It may be the last copy of other data, so the operator decides.

@@ -12,6 +12,9 @@ use crate::filter::{Node, ValueSet, is_period_within};
 use crate::flatten::flatten_json;
 use crate::value::{ColumnKey, convert_to_instant};
 
+/// The version whose rules flatten a row. Segments of version 3 and later are written from parsed rows, so a later version
+/// that changes those rules has to pass its shard's version instead.
+const PARSED_VERSION: FormatVersion = FormatVersion::V5;
 /// A length byte of this value is followed by the length as a `u32`.
 const LONG_LENGTH: u8 = u8::MAX;
 /// One condition on a row of this size is so quick that the caller's checks for an interruption suffice.
@@ -36,7 +39,7 @@ impl ParsedRow {
     pub(crate) fn from_json(root: ColumnKey, json: &str) -> Self {
         let mut signature = 0;
         let mut entries = SmallVec::<[u8; 256]>::new();
-        flatten_json(root, json, FormatVersion::LATEST, &mut Vec::with_capacity(64), |column, value| {
+        flatten_json(root, json, PARSED_VERSION, &mut Vec::with_capacity(64), |column, value| {
             signature |= compute_signature(column, value);
             entries.extend_from_slice(&column.hash.to_le_bytes());
             if value.len() < usize::from(LONG_LENGTH) {

@@ -9,6 +9,10 @@ use raftsearch_model::{Document, Filter, FormatVersion, Result, TextCondition};
 use raftsearch_textquery::{FieldProbe, StoredDocument, TextSelection, Verdict};
 use serde::{Deserialize, Serialize};
 
+/// The version whose rules compile a selector's filters. A scan's call names none, so both releases of a mixed cluster must
+/// use the same one. A later version that changes a filter's rule has to add its number to that call.
+pub(crate) const FILTER_VERSION: FormatVersion = FormatVersion::V5;
+
 /// A filter in the three-valued logic of [`Verdict`]. Its negations are in the leaves, because a text spares more
 /// documents than it would select.
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,7 +86,7 @@ impl Selector {
         };
         match self {
             Self::Filter(filter, compiled) => {
-                let filter = compiled.get_or_init(|| Box::new(DocumentFilter::new(filter, FormatVersion::LATEST)));
+                let filter = compiled.get_or_init(|| Box::new(DocumentFilter::new(filter, FILTER_VERSION)));
                 if filter.matches(&document.key.id, &document.content.metadata) {
                     Verdict::Selected
                 } else {

@@ -9,11 +9,12 @@ use std::sync::{Arc, OnceLock};
 
 use raftsearch_blockfile::Corruption;
 use raftsearch_columns::DocumentFilter;
-use raftsearch_model::{Filter, FormatVersion, LogIndex, Predicate, Scalar, get_epoch};
+use raftsearch_model::{Filter, LogIndex, Predicate, Scalar, get_epoch};
 use raftsearch_textquery::Verdict;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Selector;
+use crate::selector::FILTER_VERSION;
 use crate::source::Snapshot;
 
 /// What an entry of a map takes besides its id.
@@ -134,7 +135,7 @@ impl<'a> VerdictLookup<'a> {
 fn compile_changed_filters(old: &[u8], new: &[u8]) -> Vec<[DocumentFilter; 2]> {
     let decode = |bytes| postcard::from_bytes::<Vec<Filter>>(bytes).expect("this process has encoded the filters");
     let pairs = decode(old).into_iter().zip(decode(new)).filter(|(old, new)| old != new);
-    pairs.map(|(old, new)| [old, new].map(|filter| DocumentFilter::new(&filter, FormatVersion::LATEST))).collect()
+    pairs.map(|(old, new)| [old, new].map(|filter| DocumentFilter::new(&filter, FILTER_VERSION))).collect()
 }
 
 impl Selector {

@@ -36,13 +36,5 @@ pub(super) async fn report_split(
             return propose_step(member, SplitCommand::Restart(GroupId(split.first_group))).await;
         }
     }
-    let is_serving = |(group, _): &(GroupId, _)| {
-        member.multiraft.get_replica(*group).is_some_and(|it| it.get_applied_index() > record.index)
-    };
-    // Release 0.4.0 does not wait for children, and drops their parent with them.
-    let must_wait = member.coordinator.has_earlier_release()
-        && !replica.handle.lacks_majority()
-        && !record.plan.children.iter().all(is_serving);
-    (!must_wait).then_some(())?;
     propose_step(member, route.create_finish_command()).await
 }

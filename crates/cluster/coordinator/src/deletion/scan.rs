@@ -127,13 +127,11 @@ impl<'a> Selection<'a> {
         let Self { routes, request, .. } = self;
         let mut scan = self.scan_filter(filter, Parts::Whole);
         let query = Arc::new(TextScanQuery { tenant: request.tenant.clone(), selector });
-        if !self.coordinator.cluster.has_earlier_release() {
-            scan.request.filter = Some(Filter::Or(Vec::new()));
-            scan.text_query = Some(query.clone());
-            let span = routes.find_search_span(&scan.request);
-            routes.check_coverage(&span, span.get_shards().iter().copied())?;
-            scan.pending_shards = span.get_shards().iter().map(|&shard| (shard, String::new())).collect();
-        }
+        scan.request.filter = Some(Filter::Or(Vec::new()));
+        scan.text_query = Some(query.clone());
+        let span = routes.find_search_span(&scan.request);
+        routes.check_coverage(&span, span.get_shards().iter().copied())?;
+        scan.pending_shards = span.get_shards().iter().map(|&shard| (shard, String::new())).collect();
         let analyzer = routes.analyzer;
         scan.verifier = Arc::new(move |document| query.selector.classify_document(analyzer, document));
         Ok(scan)
@@ -271,10 +269,6 @@ impl Scan<'_> {
                 self.selection.scan_shard(TextScanCall { collection, shard, minimum_index, query, after, limit })
             });
             let pages = try_join_all(calls).await.map_err(|error| self.selection.describe_timeout(error))?;
-            if coordinator.cluster.has_earlier_release() {
-                let message = "a node has started an earlier release during the scan for `text`; repeat the request";
-                return Err(Error::new(ErrorCode::NoQuorum, message));
-            }
             for (shard, page) in shards.into_iter().zip(pages) {
                 pending_shards.extend(page.next.map(|last_id| (shard, last_id)));
                 undecided.merge(page.undecided);

@@ -26,7 +26,7 @@ fn commands_keep_their_bytes_and_effects() {
     let (address, original_addresses) = ("d:7000".to_owned(), vec!["e:7000".to_owned()]);
     let import_indexes = [(921, vec![701])].into();
     let publish =
-        RestoreCommand::Publish { id: "second".into(), names: vec!["copy".into()], is_forced: false, import_indexes };
+        RestoreCommand::Publish { id: "second".into(), names: vec!["copy".into()], is_forced: true, import_indexes };
     let request = create_initial_state().create_request_command([1; 16], Ok(None), 702, None);
     let commands = [
         ("raise", create_raise(FormatVersion::V5)),
@@ -34,6 +34,7 @@ fn commands_keep_their_bytes_and_effects() {
             "register_node",
             Command::RegisterUnadoptedNode { node: 4, address, zone: None, disk: 40, original_addresses },
         ),
+        ("finish_recovery", Command::FinishRecovery),
         ("create_key", Command::CreateKey { key: create_key(), base_index: BASE_INDEX }),
         ("create_collection", Command::CreateCollection { collection: create_collection(), base_index: BASE_INDEX }),
         ("request", request),

@@ -90,22 +90,6 @@ impl Node {
         context.run_on_collection(collection, |_| false, export).await
     }
 
-    /// Describes a feature of version 4 that the settings or the shards of `collection` use, as this node knows them.
-    pub async fn find_version_4_feature(&self, collection: &str) -> Result<Option<&'static str>> {
-        let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
-        let find_feature = |entry: Arc<CollectionEntry>| async move {
-            let (settings, shard_map) = (&entry.routes.settings, &entry.routes.shard_map);
-            let features = [
-                (!settings.routing.is_hash(), "`tenant` routing"),
-                (!settings.vector_type.is_f32(), "another `vector_type` than f32"),
-                (settings.max_shard_documents.is_some(), "`max_shard_documents`"),
-                (shard_map.get_id_limit() != shard_map.count_shards() as usize, "a split shard"),
-            ];
-            Ok(features.into_iter().find_map(|(is_used, feature)| is_used.then_some(feature)))
-        };
-        context.run_on_collection(collection, Option::is_some, find_feature).await
-    }
-
     /// Returns the next page of a collection's changes.
     pub async fn read_changes(&self, collection: &str, request: ChangesRequest) -> Result<ChangesPage> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
@@ -151,16 +135,11 @@ impl Node {
             member.finish_drops(&routes.name, deadline).await?;
             // A node that joins meanwhile may receive old files, so it takes a further pass.
             loop {
-                // Below version 5, a node of release 0.4.0 does not follow a shard to its children.
-                let follows_splits = member.catalog.get_state().removes_parents();
-                if !follows_splits {
-                    context.wait_for_releases(routes.id).await?;
-                }
                 context.check_shard_map(routes)?;
                 let scope = (routes.id, list_nodes());
                 let earlier = last_attempt.lock().take().filter(|(earlier_scope, _)| *earlier_scope == scope);
                 let progress: Arc<PurgeProgress> = earlier.map(|(_, progress)| progress).unwrap_or_default();
-                *last_attempt.lock() = follows_splits.then(|| (scope.clone(), progress.clone()));
+                *last_attempt.lock() = Some((scope.clone(), progress.clone()));
                 let (_, nodes) = scope;
                 let result = member.coordinator.purge(routes, &nodes, &progress, deadline).await;
                 // A parent that is deleted leaves the outcome of its entry unknown.
@@ -170,12 +149,7 @@ impl Node {
                 result?;
                 context.sync_catalog().await?;
                 check_no_reindex(&member.catalog.get_state(), &routes.name)?;
-                // The children of a split that has begun meanwhile may have linked old files.
-                let is_splitting = member.catalog.get_state().iter_splits(routes.id).next().is_some();
-                if !follows_splits {
-                    context.check_shard_map(routes)?;
-                }
-                if (follows_splits || !is_splitting) && list_nodes().iter().all(|node| nodes.contains(node)) {
+                if list_nodes().iter().all(|node| nodes.contains(node)) {
                     return Ok(());
                 }
             }

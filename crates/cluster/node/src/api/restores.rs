@@ -3,17 +3,15 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use raftsearch_controller::{commit_restore_fence, fence_generations};
+use raftsearch_controller::commit_restore_fence;
 use raftsearch_metadata::{ClusterState, Collection, Command, RestoreCommand, create_invalidation_error, plan_restore};
 use raftsearch_model::{
-    CollectionId, CollectionRequest, FormatVersion, LogIndex, RestoreJobStatus, RestoreRequest, Result, get_epoch,
+    CollectionId, CollectionRequest, LogIndex, RestoreJobStatus, RestoreRequest, Result, get_epoch,
 };
 
 use super::requests::create_committed_error;
 use super::{ADMINISTRATION_TIMEOUT, Access, Context, create_not_found_error};
 use crate::Node;
-
-const FEATURE: &str = "a restore job";
 
 /// See [`RestoreCommand::Publish`].
 type ImportIndexes = BTreeMap<CollectionId, Vec<LogIndex>>;
@@ -26,10 +24,8 @@ impl Node {
         let plan_generation = |state: &ClusterState, name: &str, settings: &CollectionRequest| {
             context.plan_generation(state, member.runtime.random.generate_u64(), name, settings)
         };
-        let plan = |state: &ClusterState| {
-            state.version.check_feature(FormatVersion::V4, FEATURE)?;
-            Ok(Some(Command::Restore(plan_restore(state, id, request, plan_generation)?)))
-        };
+        let plan =
+            |state: &ClusterState| Ok(Some(Command::Restore(plan_restore(state, id, request, plan_generation)?)));
         context.commit_job_end(request.replaces.as_slice(), plan).await?;
         let snapshot = member.catalog.snapshot.load_full();
         let generations = request.collections.keys().filter_map(|name| snapshot.state.find_hidden_collection(name));
@@ -42,8 +38,7 @@ impl Node {
     pub async fn list_restores(&self) -> Result<Vec<RestoreJobStatus>> {
         let context = self.begin_request(Access::Read, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
-        let state = context.member.catalog.get_state();
-        state.version.check_feature(FormatVersion::V4, FEATURE).map(|()| state.list_restore_jobs())
+        Ok(context.member.catalog.get_state().list_restore_jobs())
     }
 
     /// Publishes the collections `names` of the restore job `id` at one instant. It fails with `version_conflict` if a
@@ -52,9 +47,8 @@ impl Node {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
         let preparation = context.prepare_publication(id, names).await;
-        let plan = |state: &ClusterState| {
-            let (id, names) = (id.to_owned(), names.to_vec());
-            let import_indexes = select_supported_indexes(state, preparation.clone()?);
+        let plan = |_: &ClusterState| {
+            let (id, names, import_indexes) = (id.to_owned(), names.to_vec(), preparation.clone()?);
             Ok(Some(Command::Restore(RestoreCommand::Publish { id, names, is_forced: false, import_indexes })))
         };
         context.commit_job_end(&[id.to_owned()], plan).await
@@ -75,37 +69,25 @@ impl Node {
         let context = self.begin_request(Access::Write, ADMINISTRATION_TIMEOUT).await?;
         context.sync_catalog().await?;
         let snapshot = context.member.catalog.snapshot.load_full();
-        let (mut job_ids, mut generations, mut import_indexes) = (Vec::new(), Vec::new(), ImportIndexes::new());
+        let (mut job_ids, mut import_indexes) = (Vec::new(), ImportIndexes::new());
         if let Ok(collection) = find_restored_collection(&snapshot.state, name) {
             job_ids = snapshot.state.list_writing_jobs(collection);
-            generations.extend(may_lack_recorded_fence(&snapshot.state, collection).then_some(collection.id));
             if let Some(entry) = snapshot.find_by_id(collection.id).filter(|_| !job_ids.is_empty()) {
                 let indexes = context.member.coordinator.get_all_read_indexes(&entry.routes, context.deadline).await?;
                 import_indexes.insert(collection.id, indexes);
             }
         }
         let plan = |state: &ClusterState| {
-            let import_indexes = select_supported_indexes(state, import_indexes.clone());
-            Ok(state.plan_restore_acceptance(find_restored_collection(state, name)?, import_indexes))
+            Ok(state.plan_restore_acceptance(find_restored_collection(state, name)?, import_indexes.clone()))
         };
         context.commit_request(plan).await?;
-        context.commit_fences(&job_ids, generations).await
+        context.commit_fences(&job_ids).await
     }
 }
 
 fn find_restored_collection<'a>(state: &'a ClusterState, name: &str) -> Result<&'a Collection> {
     let collection = state.find_live_collection(name).or_else(|| state.find_hidden_collection(name));
     collection.ok_or_else(|| create_not_found_error(name))
-}
-
-/// Returns whether a job may have left `collection` at version 4, which records no fence. The version can rise before the retry
-/// of a request that has ended a job, but has not fenced it.
-fn may_lack_recorded_fence(state: &ClusterState, collection: &Collection) -> bool {
-    state.get_initial_version(collection) < FormatVersion::V5
-}
-
-fn select_supported_indexes(state: &ClusterState, indexes: ImportIndexes) -> ImportIndexes {
-    if state.version >= FormatVersion::V5 { indexes } else { ImportIndexes::new() }
 }
 
 impl Context<'_> {
@@ -116,30 +98,13 @@ impl Context<'_> {
         plan: impl FnMut(&ClusterState) -> Result<Option<Command>>,
     ) -> Result<()> {
         self.sync_catalog().await?;
-        let (state, mut generations) = (self.member.catalog.get_state(), Vec::new());
-        for id in ids {
-            match state.get_restore_job(id) {
-                Ok(_) if state.version >= FormatVersion::V5 && self.find_request_result().is_none() => {}
-                Ok(job) if state.version < FormatVersion::V5 => {
-                    generations.extend(job.targets.values().map(|target| target.generation));
-                }
-                // An earlier attempt may have ended the job without the fence, and nothing records its collections.
-                _ => {
-                    let collections = state.collections.values().filter(|it| may_lack_recorded_fence(&state, it));
-                    generations.extend(collections.map(|collection| collection.id));
-                }
-            }
-        }
         self.commit_request(plan).await?;
-        self.commit_fences(ids, generations).await
+        self.commit_fences(ids).await
     }
 
-    /// Commits the recorded fences of the jobs `ids`. Version 4 records none, so it names `unrecorded_generations`.
-    async fn commit_fences(&self, ids: &[String], unrecorded_generations: Vec<CollectionId>) -> Result<()> {
+    /// Commits the recorded fences of the jobs `ids`.
+    async fn commit_fences(&self, ids: &[String]) -> Result<()> {
         let (Self { member, deadline, .. }, state) = (*self, self.member.catalog.get_state());
-        fence_generations(member, unrecorded_generations, state.index, deadline)
-            .await
-            .map_err(create_committed_error)?;
         for fence in state.restore_fences.iter().filter(|fence| ids.contains(&fence.job_id)).collect::<Vec<_>>() {
             commit_restore_fence(member, fence, deadline).await.map_err(create_committed_error)?;
         }

@@ -203,21 +203,4 @@ impl Context<'_> {
         let entry = self.member.catalog.find_by_name(name)?;
         (entry.routes.id == routes.id && entry.routes.shard_map != routes.shard_map).then_some(entry)
     }
-
-    /// Waits until no shard of the generation `id` keeps documents for the children of a split.
-    pub(super) async fn wait_for_releases(&self, id: CollectionId) -> Result<()> {
-        let Self { member, deadline, .. } = *self;
-        loop {
-            let state = member.catalog.get_state();
-            let Some(&split) = state.iter_splits(id).next() else { return Ok(()) };
-            if member.runtime.now() >= deadline {
-                let message = format!(
-                    "shard {} is being split, and keeps deleted documents until all new replicas are ready; repeat the purge",
-                    split.parent
-                );
-                return Err(Error::new(ErrorCode::OutcomeUnknown, message));
-            }
-            member.wait_for_metadata_change(state.index, deadline).await;
-        }
-    }
 }

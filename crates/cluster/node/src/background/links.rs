@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use raftsearch_model::FormatVersion;
 use raftsearch_protocol::services::LOSS_SERVICE;
 use raftsearch_protocol::{decode_control, encode_control};
 use raftsearch_transport::Lane;
@@ -27,9 +26,6 @@ pub(super) async fn monitor_links(member: &Member) -> Infallible {
     loop {
         member.runtime.sleep(ROUND_INTERVAL).await;
         let (statistics, version) = (transport.take_link_statistics(), member.catalog.get_cluster_version());
-        if version < FormatVersion::V5 {
-            continue;
-        }
         let (packet_loss, notices) = detector.lock().finish_round(&statistics);
         let has_loss = packet_loss.is_local;
         for (peer, notice) in notices {

@@ -166,10 +166,9 @@ fn describe_generation(
 ) -> Generation {
     let name = &collection.name;
     let is_closed = state.reindexes.get(name).is_some_and(|reindex| reindex.target == collection.id);
-    let has_parent_groups = state.iter_placed_shards(collection).count() > collection.shard_map.count_shards() as usize;
     if state.find_live_collection(name).is_none_or(|current| current.id != collection.id) {
         let is_retired = state.iter_retired_generations(name).any(|retired| retired.id == collection.id);
-        return Generation { is_closed, is_retired, has_parent_groups, ..Generation::default() };
+        return Generation { is_closed, is_retired, ..Generation::default() };
     }
     let retired = state.iter_retired_generations(name).filter_map(|retired| entries.get(&retired.first_group));
     let retired_routes = retired.map(|entry| entry.routes.clone()).collect();
@@ -179,7 +178,6 @@ fn describe_generation(
         is_closed,
         is_retired: false,
         began_at_version_1: state.get_initial_version(collection) == FormatVersion::V1,
-        has_parent_groups,
         lineage: state.lineages.get(name).cloned().unwrap_or_default(),
         retired_routes,
         new_children: state.iter_splits(collection.id).filter_map(find_children).flatten().collect(),

@@ -10,7 +10,7 @@ use super::*;
 
 const SEARCH_REQUESTS: [&str; 3] = [
     r#"{"tenant": "acme", "text": "note:* jam", "syntax": "query", "vector": [1, 2], "exact": true, "include_chunks": 2,
-        "filter": {"$id": {"$gt": 5}, "$text": "paper"}, "include_fields": ["metadata"], "track_total_hits": true}"#,
+        "filter": {"$id": {"$gt": "5"}, "$text": "paper"}, "include_fields": ["metadata"], "track_total_hits": true}"#,
     r#"{"text": "jam", "boosts": [{"filter": {"urgent": true}, "weight": 3}, {"recency": "updated", "half_life": "30d"}],
         "facets": [{"key": "updated", "interval": "month"}], "consistency": "linearizable", "timeout_ms": 380}"#,
     r#"{"similar_to": "7", "min_vector_score": 0.5, "limit": 20, "offset": 10, "rank_window": 90, "allow_partial": true,

@@ -35,7 +35,7 @@ fn entries_keep_their_bytes_and_effects() {
     let lines = LINES.replace(r#"{"id": "a""#, r#"{"tenant": "acme", "id": "a""#);
     let operations = decode_guarded_bulk_request(lines.as_bytes(), true).unwrap();
     let changes = operations.into_iter().map(|operation| operation.unwrap().change).collect();
-    let append = decode_patch(br#"{"append_text": "more", "vector": [5, 6]}"#).unwrap();
+    let append = decode_patch(br#"{"append": {"body": "more"}, "vector": [5, 6]}"#).unwrap();
     let origin = Some(VersionOrigin::Deletion { tenant_digest: 20 });
     let version = DeletedVersion { key_hash: 30, second_hash: 22, external_version: 23, log_index: 24, origin };
     let alias = WriteOrigin::new("alias").with_alias_resolution("key", 40);

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Client;
 use raftsearch_client::model::{
-    CollectionRequest, CollectionSettings, Document, ErrorCode, FormatVersion, RestoreJobStatus, RestoreRequest,
-    RestoreSelection, RestoreTargetRequest, RestoreTargetState, Routing, get_epoch,
+    CollectionRequest, CollectionSettings, Document, ErrorCode, RestoreJobStatus, RestoreRequest, RestoreSelection,
+    RestoreTargetRequest, RestoreTargetState, Routing, get_epoch,
 };
 use raftsearch_routing::TenantSizes;
 
@@ -116,9 +116,7 @@ impl Plan {
             let object_names = Vec::from_iter(backup.iter_objects().map(|object| &object.name));
             let content = (object_names, &self.filter.tenant, self.filter.excluded_tenants.list_digests());
             let mut settings = create_collection_request(backup, options, node_count);
-            // Release 0.4.0 refuses this field.
-            settings.initial_shards = (options.shards.is_none() && client.has_seen_version(FormatVersion::V5))
-                .then(|| backup.get_initial_shard_count());
+            settings.initial_shards = options.shards.is_none().then(|| backup.get_initial_shard_count());
             if settings.routing == Routing::Tenant && existing.is_none() {
                 settings.check().with_context(|| format!("cannot restore collection \"{name}\""))?;
                 // A damaged collection gets equal ranges. Writing it reports the damage, and stops no other collection.

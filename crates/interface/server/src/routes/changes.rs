@@ -2,10 +2,9 @@
 
 use axum::extract::State;
 use raftsearch_model::json::{self, ChangesPageJson, ChangesRequestJson};
-use raftsearch_model::{Action, ChangesRequest, DocumentChange};
+use raftsearch_model::{Action, ChangesRequest};
 
 use super::access::ReadCall;
-use super::client_version::ClientKind;
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
 use crate::extract::{PathParameters, QueryParameters};
@@ -21,40 +20,26 @@ use crate::state::{ServerState, SharedState};
 pub(super) async fn get_changes(
     State(state): SharedState,
     caller: Caller,
-    client: ClientKind,
     PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
     QueryParameters(query): QueryParameters<ChangesRequestJson>,
 ) -> ApiResult {
     caller.authorize_collection(&[Action::Search], &collection)?;
-    read_changes(&state, &caller, client, &collection, query.try_into()?).await
+    read_changes(&state, &caller, &collection, query.try_into()?).await
 }
 
 /// Returns the same page as the `GET`, for a cursor that is too long for a URL.
 #[utoipa::path(post, path = "/v1/collections/{collection}/changes", tag = "documents",
     params(CollectionPath), request_body = ChangesRequestJson,
     responses((status = 200, description = "The page.", body = ChangesPageJson)))]
-pub(super) async fn post_changes(
-    client: ClientKind,
-    ReadCall { state, caller, collection, mut body }: ReadCall,
-) -> ApiResult {
+pub(super) async fn post_changes(ReadCall { state, caller, collection, mut body }: ReadCall) -> ApiResult {
     let request = body.parse(&state.bodies, json::decode_changes_request).await?;
-    read_changes(&state, &caller, client, &collection, request).await
+    read_changes(&state, &caller, &collection, request).await
 }
 
-async fn read_changes(
-    state: &ServerState,
-    caller: &Caller,
-    client: ClientKind,
-    collection: &str,
-    request: ChangesRequest,
-) -> ApiResult {
+async fn read_changes(state: &ServerState, caller: &Caller, collection: &str, request: ChangesRequest) -> ApiResult {
     let request = caller.restrict_changes(request, &state.node)?;
     let encoding = request.vector_encoding;
     let page = state.node.read_changes(collection, request).await?;
     caller.confirm_key(state).await?;
-    client.check_documents(page.changes.iter().filter_map(|change| match change {
-        DocumentChange::Written(document) => Some(document),
-        DocumentChange::Deleted { .. } => None,
-    }))?;
     Ok(json::split_changes_page(page).with_vector_encoding(encoding).into())
 }

@@ -14,7 +14,6 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::access::ReadCall;
-use super::client_version::{ClientKind, ClientVersionHeader};
 use super::collections::CollectionPath;
 use super::idempotency::{IdempotencyHeader, Mutation};
 use super::pin_header::{PinHeader, resolve_pinned_name};
@@ -104,13 +103,12 @@ pub(super) async fn count_documents(mut call: ReadCall) -> ApiResult {
 /// The body takes the fields of a count except `allow_partial`, and `limit` (by default 100), `search_after`,
 /// `include_vector`, `vector_encoding` and `include_fields`.
 #[utoipa::path(post, path = "/v1/collections/{collection}/scroll", tag = "search",
-    params(CollectionPath, ClientVersionHeader), request_body = SearchRequestJson,
+    params(CollectionPath), request_body = SearchRequestJson,
     responses((status = 200, description = "The page.", body = ScrollPageJson)))]
-pub(super) async fn scroll_documents(client: ClientKind, mut call: ReadCall) -> ApiResult {
+pub(super) async fn scroll_documents(mut call: ReadCall) -> ApiResult {
     let request = call.parse_search(json::decode_scroll_request).await?;
     let (limit, encoding) = (request.limit, request.vector_encoding);
-    let response = call.run_search(request).await.map_err(|error| client.explain_scroll_error(error))?;
-    client.check_documents(response.hits.iter().map(|hit| &hit.document))?;
+    let response = call.run_search(request).await?;
     Ok(json::split_scroll_page(response, limit).with_vector_encoding(encoding).into())
 }
 

@@ -18,7 +18,6 @@ use raftsearch_node::Access;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::client_version::ClientKind;
 use super::collections::CollectionPath;
 use super::idempotency::IdempotencyHeader;
 use crate::authorization::Caller;
@@ -91,7 +90,7 @@ pub(super) struct WriteTarget {
     if_version: Option<ExpectedVersion>,
     external_version: Option<u64>,
     options: WriteOptions,
-    client: ClientKind,
+    needs_guard: bool,
 }
 
 impl FromRequestParts<Arc<ServerState>> for WriteTarget {
@@ -143,6 +142,12 @@ impl<'a> PlainWrite<'a> {
     }
 }
 
+/// Returns whether a put without `chunks` must fail on a document that has some. A sender that declares no version may not
+/// know that the put would remove them.
+fn needs_chunk_guard(headers: &HeaderMap) -> bool {
+    !headers.contains_key(raftsearch_model::CLIENT_VERSION_HEADER)
+}
+
 /// Takes the arguments of [`json::decode_put`].
 type ChangeDecoder = fn(&[u8], bool) -> Result<Change>;
 
@@ -158,13 +163,13 @@ impl WriteTarget {
         caller.authorize_tenant(&key.tenant)?;
         let options = parse_write_options(query.timeout_ms, headers)?;
         let if_version = query.if_version.as_deref().map(str::parse).transpose()?;
-        let client = ClientKind::from_headers(headers);
-        Ok(Self { collection, key, if_version, external_version: query.external_version, options, client })
+        let needs_guard = needs_chunk_guard(headers);
+        Ok(Self { collection, key, if_version, external_version: query.external_version, options, needs_guard })
     }
 
     async fn write_content(self, state: &ServerState, mut body: RequestBody, decode: ChangeDecoder) -> ApiResult {
         state.node.check_admission(&self.collection, &self.key.tenant, Access::Write)?;
-        let needs_guard = !self.client.is_current();
+        let needs_guard = self.needs_guard;
         let change = body.parse(&state.bodies, move |bytes| decode(bytes, needs_guard)).await?;
         self.write(state, change).await
     }
@@ -256,7 +261,7 @@ pub(super) async fn write_bulk(
 ) -> ApiResult {
     // The timeout also limits the wait for decompression. An error waits for the body, so the connection stays usable.
     let options = parse_write_options(query.timeout_ms, &headers);
-    let client = ClientKind::from_headers(&headers);
+    let needs_guard = needs_chunk_guard(&headers);
     let mut body = RequestBody::receive(headers, body, &state).await?;
     caller.authorize_restore_request(&[Action::Write], &collection)?;
     let options = caller.isolate_bulk_options(options?, &state.node);
@@ -265,7 +270,7 @@ pub(super) async fn write_bulk(
         Some("body") => Some(String::from_utf8_lossy(body.take_first_line().trim_ascii()).parse()?),
         text => text.map(str::parse).transpose()?,
     };
-    let lines = body.parse_lines(&state.bodies, !client.is_current()).await?;
+    let lines = body.parse_lines(&state.bodies, needs_guard).await?;
     // The cursor of another collection says nothing about the copies in this one.
     let empty_positions = match empty_at {
         Some(cursor) => {
@@ -302,12 +307,7 @@ pub(super) async fn write_bulk(
     if let Some(token) = &query.copy_token {
         Box::pin(state.node.check_token(&collection, token.parse()?, options.timeout)).await?;
     }
-    let mut outcomes = state.node.write_lines(&collection, &operations, &accepted_numbers, options).await?;
-    for (&number, outcome) in accepted_numbers.iter().zip(&mut outcomes) {
-        if let (Err(error), Some(true)) = (outcome, query.allow_dot_segments) {
-            client.explain_copy_error(&operations[number], error);
-        }
-    }
+    let outcomes = state.node.write_lines(&collection, &operations, &accepted_numbers, options).await?;
     if let Some(error) = find_total_conflict(&outcomes) {
         return Err(error.clone().into());
     }

@@ -6,7 +6,6 @@ use raftsearch_model::{Action, Error, SynonymPage, VectorEncoding};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::client_version::{ClientKind, ClientVersionHeader};
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
 use crate::extract::{PathParameters, QueryParameters};
@@ -69,23 +68,17 @@ pub(super) async fn export_synonyms(
 /// Returns a page of a shard's documents, of all tenants. All pages reflect one position of the shard's log, which
 /// covers every write acknowledged before the first page.
 #[utoipa::path(get, path = "/v1/collections/{collection}/shards/{shard}/export", tag = "collections",
-    params(ShardPath, ExportQuery, ClientVersionHeader),
+    params(ShardPath, ExportQuery),
     responses((status = 200, description = "The page.", body = ExportPageJson)))]
 pub(super) async fn export_shard(
     State(state): SharedState,
     caller: Caller,
     PathParameters(ShardPath { collection, shard }): PathParameters<ShardPath>,
     QueryParameters(query): QueryParameters<ExportQuery>,
-    client: ClientKind,
 ) -> ApiResult {
     authorize_export(&caller, &collection)?;
     let shard = parse_shard(&shard)?;
     let since = query.since.map(|token| token.parse()).transpose()?;
-    client.check_export(&state.node, &collection).await?;
-    let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await;
-    // The export may have found a newer generation, or a split.
-    client.check_export(&state.node, &collection).await?;
-    let page = page?;
-    client.check_documents(&page.documents.changed)?;
+    let page = state.node.export_shard(&collection, shard, since, query.cursor.as_deref()).await?;
     Ok(json::split_export_page(page).with_vector_encoding(query.vector_encoding.unwrap_or_default()).into())
 }

@@ -3,7 +3,6 @@
 mod access;
 mod aliases;
 mod changes;
-mod client_version;
 mod cluster;
 mod collections;
 mod console;

@@ -4,11 +4,11 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use raftsearch_model::{ErrorCode, FormatVersion, NodeId, Result, SettingsUpdate, ShardId, WriteOptions};
-use raftsearch_node::{RequestScope, Tuning};
+use raftsearch_model::{ErrorCode, NodeId, Result, SettingsUpdate, ShardId, WriteOptions};
+use raftsearch_node::RequestScope;
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskOperation;
-use raftsearch_simulator::{Cluster, SimulatedNode};
+use raftsearch_simulator::SimulatedNode;
 
 use crate::harness::*;
 use crate::loading::*;

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_model::FormatVersion;
 use raftsearch_multiraft::{GroupId, ReplicaHandle};
-use raftsearch_node::Tuning;
 use raftsearch_simulation::DiskOperation;
-use raftsearch_simulator::{Cluster, SimulatedNode, SplitStep};
+use raftsearch_simulator::{SimulatedNode, SplitStep};
 
 use crate::harness::*;
 use crate::split_support::*;

@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use raftsearch_model::{
-    CollectionRequest, Consistency, ErrorCode, FormatVersion, NodeId, Operation, ShardId, WriteOptions,
-};
+use raftsearch_model::{CollectionRequest, Consistency, ErrorCode, NodeId, Operation, ShardId, WriteOptions};
 use raftsearch_node::Tuning;
 use raftsearch_runtime::Pool;
 use raftsearch_simulator::{Cluster, SimulatedNode, SplitStep};

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join;
-use raftsearch_model::{Consistency, FormatVersion, NodeId, RecoveryRequest, SearchRequest, WriteOptions};
+use raftsearch_model::{Consistency, RecoveryRequest, SearchRequest, WriteOptions};
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::Tuning;
 use raftsearch_runtime::{MemoryUse, Pool};

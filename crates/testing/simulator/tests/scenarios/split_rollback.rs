@@ -2,11 +2,10 @@
 
 use futures::future::join;
 use raftsearch_model::{
-    ChangesRequest, ErrorCode, ExpectedVersion, FeedCursor, FeedStart, FormatVersion, Operation, Result, ShardId,
-    SplitId, Token, VersionExportRequest,
+    ChangesRequest, ErrorCode, ExpectedVersion, FeedCursor, FeedStart, Operation, Result, ShardId, SplitId, Token,
+    VersionExportRequest,
 };
-use raftsearch_node::Tuning;
-use raftsearch_simulator::{Cluster, SimulatedNode};
+use raftsearch_simulator::SimulatedNode;
 
 use crate::harness::*;
 use crate::split_support::*;

@@ -1,12 +1,10 @@
-"""A client that declares no version destroys and omits nothing that it may not know."""
+"""A client that declares no version reads chunks, and removes them only if it names them."""
 
 import pytest
 
 from support.assertions import expect_invalid, expect_success
-from support.backups import create_tickets
 from support.cluster import Cluster
 from support.requests import encode_lines
-from support.system import get_release_binary, run_command, wait_until
 
 NO_VERSION = {"Raftsearch-Client-Version": None}
 CHUNKS = [{"id": "c1", "field": "chunks", "text": "Please refund it"}]
@@ -70,54 +68,13 @@ def test_retry_is_recognized_with_and_without_a_version(cluster):
         assert cluster.send_checked(1, method, collection + path, body, headers=key) == first
 
 
-def test_only_a_page_with_chunks_needs_a_version(cluster):
-    collection = create_tickets(cluster, "pages")
-    requests = [("POST", f"{collection}/scroll", {}), ("GET", f"{collection}/changes", None)]
-    headers = NO_VERSION | {"User-Agent": "python-httpx/0.28.1"}
-    for request in requests:
-        expect_success(cluster.send(1, *request, headers=headers))
+def test_pages_with_chunks_need_no_version(cluster):
+    collection = cluster.create_collection("pages")
     cluster.send_checked(1, "PUT", f"{collection}/documents/1", {"chunks": CHUNKS})
-    for request in requests:
-        expect_invalid(cluster.send(1, *request, headers=headers), "upgrade")
-        expect_success(cluster.send(1, *request))
-
-
-def test_copy_of_release_2_into_an_emptied_tenant_gets_an_error_that_it_does_not_ignore(cluster):
-    collection = cluster.create_collection(multi_tenant=True)
-    line = {"id": "1", "tenant": "acme", "external_version": 5}
-    cluster.write_bulk(collection, [line])
-    cluster.send_checked(1, "DELETE", f"{collection}/tenants/acme")
-    for query, headers, expected_code in [
-        ("?allow_dot_segments=true", NO_VERSION, "invalid_request"),
-        ("?allow_dot_segments=true", {}, "version_conflict"),
-        ("", NO_VERSION, "version_conflict"),
+    for method, route, body, field in [
+        ("POST", "scroll", {}, "documents"),
+        ("GET", "changes", None, "changes"),
+        ("GET", "shards/0/export", None, "documents"),
     ]:
-        response = cluster.send_checked(1, "POST", f"{collection}/bulk{query}", encode_lines([line]), headers=headers)
-        assert response["items"][0]["error"]["code"] == expected_code
-
-
-def run_earlier_command(cluster, *arguments):
-    return run_command(*arguments, "--url", cluster.get_url(), binary=get_release_binary(3))
-
-
-@pytest.mark.parametrize("feature", ["routing", "vector_type", "max_shard_documents", "split", "none"])
-def test_earlier_backup_command_is_told_to_upgrade_for_a_newer_feature(cluster, tmp_path, feature):
-    values = {"routing": "tenant", "vector_type": "f16", "max_shard_documents": 100_000}
-    settings = {feature: values[feature]} if feature in values else {}
-    collection = cluster.create_collection(feature, multi_tenant=True, **settings)
-    cluster.write_bulk(collection, [{"id": str(number), "tenant": "acme"} for number in range(20)])
-    if feature == "split":
-        cluster.send_checked(1, "POST", f"{collection}/shards/0/split")
-        wait_until(lambda: cluster.read_json(collection).get("shards") == 2)
-    result = run_earlier_command(cluster, "backup", tmp_path, "--collection", feature)
-    assert (result.returncode, "upgrade" in result.stderr) == ((0, False) if feature == "none" else (1, True))
-
-
-def test_earlier_export_command_names_no_false_cause_after_a_reindex_and_a_split(cluster):
-    collection = create_tickets(cluster, "reindexed")
-    cluster.send_checked(1, "POST", f"{collection}/reindex", {"shards": 2})
-    wait_until(lambda: (info := cluster.read_json(collection)).get("shards") == 2 and "reindex" not in info)
-    cluster.send_checked(1, "POST", f"{collection}/shards/0/split")
-    wait_until(lambda: cluster.read_json(collection).get("shards") == 3)
-    result = run_earlier_command(cluster, "export", "reindexed")
-    assert result.returncode == 1 and "upgrade" in result.stderr, result.stderr
+        page = cluster.send_checked(1, method, f"{collection}/{route}", body, headers=NO_VERSION)
+        assert [chunk["id"] for chunk in page[field][0]["chunks"]] == ["c1"], route

@@ -1,12 +1,9 @@
-"""An open bug of restores in an upgraded cluster."""
-
-import pytest
+"""The retry of a restore's end in a cluster that has collections from before version 5."""
 
 from support.cluster import Cluster
 from support.system import get_release_binary, wait_until
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the retry fences every collection from before version 5")
 def test_retried_publication_needs_no_unrelated_collection():
     def publish_job():
         request, headers = {"collections": ["copy"]}, {"Idempotency-Key": "key"}
