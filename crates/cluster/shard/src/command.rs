@@ -6,6 +6,7 @@
 //!
 //! The header has fixed offsets, so the leader stamps an entry and hit validation tests it without decoding documents.
 //! From version 4 on, a keyed write ends with the byte length of its origin as a u32, so that holds for its identity too.
+//! From version 6 on, a role index may follow the body, which the highest bit of the kind announces.
 
 use std::borrow::Borrow;
 
@@ -18,6 +19,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{DeletedVersion, Fence, Import, SplitPlan, VersionOrigin, WriteOrigin};
 
 const STAMP_OFFSET: usize = 2;
+const KIND_OFFSET: usize = 1;
+const ROLE_INDEX_FLAG: u8 = 0x80;
 const HEADER_BYTES: usize = 22;
 const WRITE_KIND: u8 = 0;
 const DROP_KIND: u8 = 1;
@@ -227,6 +230,19 @@ pub fn encode_lookup(entry: &[u8]) -> Option<Bytes> {
     Some(encode_keyed_write(FormatVersion::V3, write.attempt, Some((&idempotency, &write.origin)), &[] as &[Operation]))
 }
 
+/// Returns `entry`, which is a write, a lookup or a [`Command::RaiseVersions`], with `role_index`: the metadata index of
+/// the last change of roles that its coordinator knew. A shard keeps the highest role index, and refuses a write with a lower
+/// one as a frozen shard does. An entry without one has 0, and any other value needs version 6.
+pub fn attach_role_index(entry: Bytes, role_index: LogIndex) -> Bytes {
+    if role_index == 0 {
+        return entry;
+    }
+    let mut entry = BytesMut::from(entry);
+    entry[KIND_OFFSET] |= ROLE_INDEX_FLAG;
+    entry.put_u64_le(role_index);
+    entry.freeze()
+}
+
 fn list_origins(import: &Import) -> Vec<Option<VersionOrigin>> {
     import.deleted_versions.iter().map(|version| version.origin).collect()
 }
@@ -367,8 +383,10 @@ pub(crate) enum Entry<'a> {
 }
 
 pub(crate) struct EncodedWrite<'a> {
+    /// The version of the encoding of `body`.
     pub(crate) version: FormatVersion,
     pub(crate) stamp: Stamp,
+    pub(crate) role_index: LogIndex,
     key_hashes: &'a [[u8; 8]],
     pub(crate) body: &'a [u8],
 }
@@ -386,15 +404,20 @@ pub(crate) struct DecodedWrite {
 }
 
 impl<'a> Entry<'a> {
-    /// Returns `None` if `entry` is truncated, or has an unknown format version or kind.
+    /// Also returns the version that `entry` needs. Returns `None` if it is truncated, or has an unknown format version or kind.
     pub(crate) fn parse(entry: &'a [u8]) -> Option<(FormatVersion, Self)> {
-        let (mut header, rest) = entry.split_at_checked(HEADER_BYTES)?;
+        let (mut header, mut rest) = entry.split_at_checked(HEADER_BYTES)?;
         let version = FormatVersion::try_from(header.get_u8()).ok()?;
-        let kind = header.get_u8();
+        let (mut kind, mut role_index, mut required_version) = (header.get_u8(), 0, version);
+        if kind & ROLE_INDEX_FLAG != 0 {
+            let (body, suffix) = rest.split_last_chunk()?;
+            (kind, role_index, rest) = (kind & !ROLE_INDEX_FLAG, LogIndex::from_le_bytes(*suffix), body);
+            required_version = version.max(FormatVersion::V6);
+        }
         let mut parse_write = || {
             let stamp = Stamp { clock_id: header.get_u64_le(), time_ms: header.get_u64_le() };
             let (key_hashes, body) = rest.split_at_checked(header.get_u32_le() as usize * size_of::<u64>())?;
-            Some(EncodedWrite { version, stamp, key_hashes: key_hashes.as_chunks().0, body })
+            Some(EncodedWrite { version, stamp, role_index, key_hashes: key_hashes.as_chunks().0, body })
         };
         let entry = match kind {
             WRITE_KIND => Self::Write(parse_write()?),
@@ -414,7 +437,7 @@ impl<'a> Entry<'a> {
             ERASE_KEYS_KIND => Self::EraseKeys(LogIndex::from_le_bytes(*rest.first_chunk()?)),
             _ => return None,
         };
-        Some((version, entry))
+        Some((required_version, entry))
     }
 }
 

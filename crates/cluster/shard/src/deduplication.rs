@@ -2,6 +2,7 @@
 //!
 //! A repetition may arrive after a purge has erased its documents, so it must not bring their text back to the disk. The
 //! leader therefore removes the operations that have a result, and logs the rest. Only applying that entry decides its output.
+//! It also removes all operations of a write whose role index is outdated.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,7 +14,9 @@ use crate::attempts::{AttemptState, AttemptTable};
 use crate::command::{DecodedWrite, Entry};
 use crate::key_table::KeyTable;
 use crate::output::{Output, create_placeholder, create_repeated_refusal};
-use crate::{Fence, Idempotency, IdempotencyScope, ShardReader, encode_keyed_write, is_lookup_entry};
+use crate::{
+    Fence, Idempotency, IdempotencyScope, ShardReader, attach_role_index, encode_keyed_write, is_lookup_entry,
+};
 
 /// How long [`ShardReader::may_repeat_write`] waits for a thread that reads a file of the tables.
 const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
@@ -90,6 +93,9 @@ impl ShardReader {
     /// reads no file.
     pub fn may_repeat_write(&self, entry: &[u8]) -> bool {
         let write = match Entry::parse(entry) {
+            Some((_, Entry::Write(write))) if self.has_later_role(&write) && write.iter_key_hashes().len() > 0 => {
+                return true;
+            }
             Some((version, Entry::Write(write))) if version >= FormatVersion::V4 => write.decode_identity(),
             _ => None,
         };
@@ -105,10 +111,12 @@ impl ShardReader {
     /// Returns an entry with the effect and the output of `entry`, but without the operations that have a result. Call it
     /// only if [`ShardReader::may_repeat_write`]. It may block, and fails if a file is damaged.
     pub fn remove_repeated_operations(&self, entry: Bytes) -> anyhow::Result<Bytes> {
-        let Some((version, Entry::Write(write))) = Entry::parse(&entry) else { return Ok(entry) };
-        let Ok(mut write) = write.decode() else { return Ok(entry) };
-        if self.tables.lock().attempts.get_state(&write.attempt) != AttemptState::New {
-            return Ok(encode_keyed_write(version, write.attempt, None, &[] as &[Operation]));
+        let Some((version, Entry::Write(encoded))) = Entry::parse(&entry) else { return Ok(entry) };
+        let Ok(mut write) = encoded.decode() else { return Ok(entry) };
+        let role_index = encoded.role_index;
+        if self.has_later_role(&encoded) || self.tables.lock().attempts.get_state(&write.attempt) != AttemptState::New {
+            let entry = encode_keyed_write(version, write.attempt, None, &[] as &[Operation]);
+            return Ok(attach_role_index(entry, role_index));
         }
         let Some((scoped_key, fingerprint)) = write.compute_identity() else { return Ok(entry) };
         let earlier = write.find_earlier_results(&self.tables.lock().idempotency)?;
@@ -131,7 +139,8 @@ impl ShardReader {
             return Ok(entry);
         }
         let idempotency = Idempotency { key: String::new(), scope };
-        Ok(encode_keyed_write(version, write.attempt, Some((&idempotency, &write.origin)), &write.operations))
+        let entry = encode_keyed_write(version, write.attempt, Some((&idempotency, &write.origin)), &write.operations);
+        Ok(attach_role_index(entry, role_index))
     }
 }
 

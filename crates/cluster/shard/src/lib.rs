@@ -6,12 +6,14 @@
 //! - An entry is visible entirely or not at all, and the version of each document that it writes is its log index.
 //! - A write is applied at most once per [`AttemptId`], and at most once per [`Idempotency`] key for 15 minutes.
 //! - Only an [`Import`] writes other versions: those of a reindex's source, which are all below the shard's log indexes.
+//! - No write is applied after an entry with a higher role index than its own. See [`attach_role_index`].
 //! - The first entry of a later format version switches the shard to that version before it is applied.
 //! - Applying fails only if local data is damaged or the entry's format is unknown. A refused operation is an output.
 //!
 //! The crate knows nothing of the network.
 
 mod attempts;
+mod checkpoint;
 mod chunk;
 mod command;
 mod deduplication;
@@ -37,8 +39,8 @@ mod version_3_history;
 
 pub use chunk::verify_file;
 pub use command::{
-    AttemptId, Command, Idempotency, IdempotencyScope, Stamper, compute_fingerprint, encode_keyed_write, encode_lookup,
-    encode_write, list_written_keys, may_write_key,
+    AttemptId, Command, Idempotency, IdempotencyScope, Stamper, attach_role_index, compute_fingerprint,
+    encode_keyed_write, encode_lookup, encode_write, list_written_keys, may_write_key,
 };
 pub use deduplication::{FinalAttempts, RetiredAnswer};
 pub use descriptor::{DescriptorExtension, ShardDescriptor};

@@ -14,11 +14,11 @@ use raftsearch_model::{FormatVersion, LogIndex, Operation, WriteOptions};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128, xxh3_128_with_seed};
 
+use crate::checkpoint::deserialize_last_field;
 use crate::command::DecodedWrite;
 use crate::idempotency::{Record, ScopedKey, compute_scoped_key};
 use crate::key_table::KeyTable;
 use crate::output::{LineResult, Output};
-use crate::state_machine::deserialize_last_field;
 use crate::{Idempotency, IdempotencyScope, compute_fingerprint};
 
 /// The request that a keyed write is a part of. Entries below version 3 omit it.

@@ -4,7 +4,7 @@ mod conversions;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -13,22 +13,20 @@ use parking_lot::Mutex;
 use raftsearch_index::{Backlog, Index, IndexOptions, IndexReader, ReplicaChecksum, View};
 use raftsearch_model::{
     ChangeQuery, CollectionSettings, Content, DocumentChange, DocumentKey, FeedExpiry, FormatVersion, History,
-    HistoryHash, LogIndex, Operation, Position, ShardChanges, SplitId, Token, decode_with_extensions,
-    encode_with_extensions,
+    HistoryHash, LogIndex, Operation, Position, ShardChanges, SplitId, Token,
 };
 use raftsearch_multiraft::{Checkpoint, EntryClass, Pressure, Reader, StateMachine};
 use raftsearch_routing::KeyLayout;
 use raftsearch_runtime::{BoxFuture, CpuMeter, MemoryBudget, MemoryUse, Pool, Reservation, Runtime};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::conversions::{
     inherit_checkpoint, is_split_checkpoint, reactivate_checkpoint, retire_checkpoint, retire_reindexed_checkpoint,
 };
-use crate::attempts::{AttemptState, AttemptTable};
+use crate::attempts::AttemptState;
+use crate::checkpoint::{CheckpointData, Manifest, ManifestExtension, StoredHistories, TaggedState};
 use crate::chunk::{Chunk, convert_load_error};
 use crate::command::{DecodedWrite, EncodedWrite, Entry, get_clock_id, get_stamp_bytes};
 use crate::deduplication::DeduplicationTables;
-use crate::deletion_overflow::DeletionOverflow;
 use crate::deletions::{self, DeletionLog, DeletionManifest};
 use crate::entry_class::{classify_entry, has_idempotency_key, has_versioned_deletion};
 use crate::external_versions::{self, DeletedVersion, DeletedVersions, compute_retention};
@@ -82,6 +80,8 @@ pub struct ShardReader {
     owned_keys: OwnedKeys,
     /// They may be ahead of the published view.
     pub(crate) tables: Mutex<DeduplicationTables>,
+    /// The highest role index of the applied entries. It may be ahead of the published view.
+    role_index: AtomicU64,
     has_key_memory: AtomicBool,
     cpu_meter: Arc<CpuMeter>,
 }
@@ -111,6 +111,18 @@ impl ShardReader {
     /// Returns the fence. A view that is taken afterwards includes the entry that set it.
     pub fn get_fence(&self) -> Fence {
         *self.fence.lock()
+    }
+
+    /// Returns whether the shard has applied an entry with a higher role index than that of `write`.
+    pub(crate) fn has_later_role(&self, write: &EncodedWrite<'_>) -> bool {
+        write.role_index < self.role_index.load(Ordering::Relaxed)
+    }
+
+    /// Only the state machine calls it. The load spares most writes a store to a cache line that searches read.
+    fn raise_role_index(&self, write: &EncodedWrite<'_>) {
+        if write.role_index > self.role_index.load(Ordering::Relaxed) {
+            self.role_index.store(write.role_index, Ordering::Relaxed);
+        }
     }
 
     /// Returns the shard's split, if it has applied one.
@@ -260,66 +272,6 @@ impl ShardReader {
     }
 }
 
-/// The inline data of a checkpoint.
-#[derive(Default, Serialize, Deserialize)]
-struct Manifest {
-    is_dropped: bool,
-    attempts: AttemptTable,
-    idempotency: TableManifest,
-    index: Option<Vec<u8>>,
-}
-
-/// What version 2 adds after the [`Manifest`]. A checkpoint of version 1 yields the default value.
-#[derive(Default, Serialize, Deserialize)]
-struct ManifestExtension {
-    running_hash: RunningHash,
-    deletions: DeletionManifest,
-    deleted_versions: TableManifest,
-    reindex: ReindexState,
-    /// The bytes that have expired at the start of `deleted_versions`, which a trim at version 2 makes unpredictable.
-    /// The release of that version neither writes nor reads this last field. Version 3 always has it, since [`StoredHistories`] follow.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_last_field")]
-    front_offset: Option<u32>,
-}
-
-/// What version 3 adds after the [`ManifestExtension`].
-#[derive(Default, Deserialize)]
-struct StoredHistories {
-    version_3: Version3History,
-    /// It is present from version 4 on.
-    #[serde(deserialize_with = "deserialize_last_field")]
-    current: Option<History>,
-    /// It is present in a shard that has been split, which has `current` too.
-    #[serde(deserialize_with = "deserialize_last_field")]
-    split: Option<SplitRecord>,
-    /// It may be present from version 5 on.
-    #[serde(deserialize_with = "deserialize_last_field")]
-    deletion_overflow: Option<DeletionOverflow>,
-    /// See [`DeduplicationTables::has_lost_keys`]. It may be present from cluster version 5 on.
-    #[serde(deserialize_with = "deserialize_last_field")]
-    lost_keys: Option<()>,
-}
-
-impl Serialize for StoredHistories {
-    /// Omits the absent fields at the end, which earlier versions lack.
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { version_3, current, split, deletion_overflow, lost_keys } = self;
-        match (current, split, deletion_overflow) {
-            _ if lost_keys.is_some() => (version_3, current, split, deletion_overflow, lost_keys).serialize(serializer),
-            (None, None, None) => version_3.serialize(serializer),
-            (_, None, None) => (version_3, current).serialize(serializer),
-            (_, _, None) => (version_3, current, split).serialize(serializer),
-            _ => (version_3, current, split, deletion_overflow).serialize(serializer),
-        }
-    }
-}
-
-pub(crate) fn deserialize_last_field<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
-    deserializer: D,
-) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
-}
-
 /// The state of one replica of a shard.
 pub struct ShardStateMachine {
     /// The highest version of the descriptor and the applied entries. It selects the rules by which entries are applied.
@@ -355,16 +307,11 @@ impl ShardStateMachine {
         let (descriptor, descriptor_extension @ DescriptorExtension { range, .. }) =
             ShardDescriptor::decode_extended(descriptor).context("cannot decode the shard descriptor")?;
         let owned_keys = OwnedKeys { layout: KeyLayout::from_settings(&descriptor.settings), range };
-        let (format_version, manifest, extension, histories) = match checkpoint {
+        let CheckpointData { version: format_version, manifest, extension, histories, tagged } = match checkpoint {
             Some(checkpoint) => {
-                decode_with_extensions(&checkpoint.data).context("cannot decode the shard checkpoint")?
+                CheckpointData::decode(&checkpoint.data).context("cannot decode the shard checkpoint")?
             }
-            None => (
-                descriptor.initial_version,
-                Manifest::default(),
-                ManifestExtension::default(),
-                StoredHistories::default(),
-            ),
+            None => CheckpointData { version: descriptor.initial_version, ..CheckpointData::default() },
         };
         let ManifestExtension { running_hash, deletions, deleted_versions, mut reindex, front_offset } = extension;
         let mut split = histories.split;
@@ -415,6 +362,7 @@ impl ShardStateMachine {
                 idempotency: KeyTable::load(runtime, directory, Retention::default(), manifest.idempotency)?,
                 has_lost_keys: histories.lost_keys.is_some(),
             }),
+            role_index: tagged.role_index.into(),
             has_key_memory: AtomicBool::new(false),
             cpu_meter,
         };
@@ -460,6 +408,7 @@ impl ShardStateMachine {
             let Ok(decoded) = write.decode() else { return Ok(Output::Malformed.encode()) };
             return Ok(self.reader.tables.lock().answer_write(&decoded)?.output);
         }
+        self.reader.raise_role_index(write);
         self.reader.recent_writes.lock().record_entry(log_index, write.iter_key_hashes());
         self.reader.tables.lock().idempotency.advance_time(write.stamp);
         let Ok(decoded) = write.decode() else { return Ok(Output::Malformed.encode()) };
@@ -510,7 +459,10 @@ impl ShardStateMachine {
             write.record_name(&mut tables.idempotency, earlier);
             return Ok(output);
         }
-        if matches!(self.reindex.fence, Fence::Frozen(_)) || write.origin.is_fenced(&tables.idempotency)? {
+        if matches!(self.reindex.fence, Fence::Frozen(_))
+            || self.reader.has_later_role(entry)
+            || write.origin.is_fenced(&tables.idempotency)?
+        {
             return Ok(Output::Dropped);
         }
         drop(tables);
@@ -552,9 +504,10 @@ impl ShardStateMachine {
             return Ok(Output::Dropped);
         }
         let Ok((import, origin)) = entry.decode_import_with_origin() else { return Ok(Output::Malformed) };
-        if origin.is_fenced(&self.reader.tables.lock().idempotency)? {
+        if self.reader.has_later_role(entry) || origin.is_fenced(&self.reader.tables.lock().idempotency)? {
             return Ok(Output::Dropped);
         }
+        self.reader.raise_role_index(entry);
         let mut versions = self.reader.deleted_versions.lock();
         versions.0.advance_time(entry.stamp);
         for version in import.deleted_versions {
@@ -859,6 +812,7 @@ impl StateMachine for ShardStateMachine {
                 .filter(|_| format_version >= FormatVersion::V5),
             lost_keys: self.reader.tables.lock().has_lost_keys.then_some(()),
         };
+        let tagged = TaggedState { role_index: self.reader.role_index.load(Ordering::Relaxed) };
         let mut manifest = Manifest {
             is_dropped: self.is_dropped,
             attempts,
@@ -876,10 +830,8 @@ impl StateMachine for ShardStateMachine {
             manifest.index = Some(index_manifest);
             Chunk::store_all(&runtime, &directory, chunks.iter().map(Arc::as_ref), has_parity)?;
             files.extend(chunks.iter().map(|chunk| chunk.get_file_name().to_owned()));
-            Ok(Checkpoint {
-                data: encode_with_extensions(format_version, &manifest, &extension, &histories).into(),
-                files,
-            })
+            let data = CheckpointData { version: format_version, manifest, extension, histories, tagged };
+            Ok(Checkpoint { data: data.encode().into(), files })
         }))
     }
 

@@ -7,6 +7,7 @@ mod feed;
 mod reopening;
 mod repetitions;
 mod retirement;
+mod roles;
 mod splits;
 
 use std::path::Path;
