@@ -11,4 +11,4 @@ def test_request_from_before_a_suspension_that_stops_the_clocks_is_discarded(res
 
 
 def test_node_whose_clock_is_ahead_detects_a_suspension_just_after_the_upgrade():
-    assert_suspended_node_discards_request([1, 2], founding_version=5, is_upgraded=True, skew=600)
+    assert_suspended_node_discards_request([1, 2], is_upgraded=True, skew=600)

@@ -5,7 +5,7 @@ import signal
 from functools import partial
 
 import pytest
-from raftsearch import ApiError, Client, OutcomeUnknownError, ProxyError, VersionConflictError, reembed_documents
+from raftsearch import ApiError, Client, OutcomeUnknownError, VersionConflictError, reembed_documents
 
 from support.cluster import Cluster
 from support.proxy import Proxy, ProxyResponse

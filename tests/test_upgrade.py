@@ -1,5 +1,6 @@
 """Rolling upgrades from the previous release, and upgrades of older clusters by a restart of all nodes."""
 
+import itertools
 import signal
 import time
 import tomllib
@@ -231,7 +232,17 @@ def check_no_client_is_served(cluster, collection, version):
 
 
 @pytest.mark.parametrize(
-    ("version", "remedy"), [(1, "drain"), (2, "drain"), (1, "replace"), (2, "recover"), (3, "drain"), (3, "recover"), (4, "drain"), (4, "recover")]
+    ("version", "remedy"),
+    [
+        (1, "drain"),
+        (2, "drain"),
+        (1, "replace"),
+        (2, "recover"),
+        (3, "drain"),
+        (3, "recover"),
+        (4, "drain"),
+        (4, "recover"),
+    ],
 )
 def test_old_cluster_serves_no_client_while_a_lost_member_keeps_its_version_from_rising(version, remedy):
     with Cluster(4 if remedy == "drain" else 3, binary=get_release_binary(version)) as cluster:

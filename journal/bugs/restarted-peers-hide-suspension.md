@@ -29,5 +29,5 @@ peer's first restart after a real suspension of this node.
 an hour ahead. A node now requests the time of each connected process that has not reported one. It compares an unknown peer with the earliest clock that it knows. The test is
 `test_node_whose_clock_is_ahead_detects_a_suspension_just_after_the_upgrade`.
 
-**Version 4 is still open,** with the expected failure `test_restarted_peers_do_not_hide_a_suspension_at_version_4`. None of its messages has a restarted peer's time. Release 0.4.0
+**Version 4 kept this gap,** and release 0.6.0 serves no client at it. None of its messages has a restarted peer's time. Release 0.4.0
 would ignore that time as padding, but sending it would change a peer message without a new version.

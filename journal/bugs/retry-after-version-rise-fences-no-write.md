@@ -13,7 +13,7 @@ If the first attempt ended the job at version 4 and failed before its fence, and
 
 **Cost.** One entry in each shard of those collections. Such a request fails with `outcome_unknown` while one of those shards is unavailable. Collections that were created at version 5 are not affected.
 
-**What its tester found (open).** In an upgraded cluster, the retry of any job's end now needs every collection from before version 5. With a lost response and an unrelated shard without a majority, a finished restore exits with 1, and says to repeat it.
-The retry would have to know at which version its job ended, which the metadata does not record. The fix stays, because lost edits are worse. `test_retried_publication_needs_no_unrelated_collection` is an expected failure.
+**What its tester found.** In an upgraded cluster, the retry of any job's end now needs every collection from before version 5. With a lost response and an unrelated shard without a majority, a finished restore exits with 1, and says to repeat it.
+The retry would have to know at which version its job ended, which the metadata does not record. Release 0.6.0 [serves no client at version 4](../design/format-version-6.md), so it has neither the fix nor this cost, and `test_retried_publication_needs_no_unrelated_collection` passes.
 
 That model calls the change of the simulator's check `parent`, which was made with this fix, slightly weaker but acceptable: a premature deletion of a parent can go unreported just after a node's restart.

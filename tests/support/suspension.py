@@ -9,19 +9,23 @@ import time
 import pytest
 
 from support.cluster import Cluster
-from support.system import wait_until
+from support.system import BINARY, get_release_binary, wait_until
 
 FAKETIME_PATHS = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 # It exceeds four times `--client-timeout`, plus the 5 s by which two nodes may disagree on a silence.
 SUSPENSION_SECONDS = 12
 
 
-def assert_suspended_node_discards_request(restarted_peers, founding_version=None, *, is_upgraded=False, skew=0):
-    """Suspend node 3, whose clocks are `skew` seconds ahead, while a write waits in its socket buffer."""
+def assert_suspended_node_discards_request(restarted_peers, *, is_upgraded=False, skew=0):
+    """Suspend node 3, whose clocks are `skew` seconds ahead, while a write waits in its socket buffer.
+
+    If the cluster `is_upgraded`, its processes have connected at version 4, whose handshakes have no wall-clock time.
+    """
     if not FAKETIME_PATHS:
         pytest.skip("needs libfaketime")
-    hold_arguments = [f"--hold-cluster-version={founding_version}"] if founding_version else []
-    with Cluster(arguments=["--cores=2", "--client-timeout=1", *hold_arguments]) as cluster:
+    binary = get_release_binary(4) if is_upgraded else BINARY
+    with Cluster(arguments=["--cores=2", "--client-timeout=1"], binary=binary) as cluster:
+        collection = cluster.create_collection()
         offset_path = cluster.directory / "offset"
         offset_path.write_text(f"{skew:+04}\n")
         cluster.environments[3] = {
@@ -30,12 +34,12 @@ def assert_suspended_node_discards_request(restarted_peers, founding_version=Non
             "FAKETIME_NO_CACHE": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "0",
         }
-        cluster.restart_node(3)
-        collection = cluster.create_collection()
-        cluster.wait_until_green(3)
         if is_upgraded:
-            cluster.send_checked(1, "POST", "/v1/cluster/upgrade")
+            cluster.upgrade_all_nodes()
             cluster.wait_until_upgraded()
+        else:
+            cluster.restart_node(3)
+        cluster.wait_until_green(3)
         time.sleep(1)
         connection = http.client.HTTPConnection("127.0.0.1", cluster.get_port(3), 60)
         cluster.signal_node(3, signal.SIGSTOP)
