@@ -207,6 +207,13 @@ def test_metadata_that_missed_the_raise_of_the_version_and_a_reindex_keeps_the_n
         cluster.start_node(2)
         request = {"lost_nodes": [1, 3, 5], "source_node": 2, "accept_data_loss": True}
         wait_until(lambda: cluster.send(4, "POST", "/v1/cluster/recovery", request).status == 200)
+        if held_version == 3:
+            # The recovery reaches version 4, and the cluster serves once the replaced nodes let it rise.
+            for node in (1, 3, 5):
+                cluster.erase_directory(node)
+                cluster.binaries[node], cluster.environments[node] = BINARY, {}
+                cluster.start_node(node)
+            cluster.wait_until_upgraded()
         assert list(cluster.scroll_documents(collection, 4)) == ["new"]
 
 

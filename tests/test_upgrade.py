@@ -233,16 +233,7 @@ def check_no_client_is_served(cluster, collection, version):
 
 @pytest.mark.parametrize(
     ("version", "remedy"),
-    [
-        (1, "drain"),
-        (2, "drain"),
-        (1, "replace"),
-        (2, "recover"),
-        (3, "drain"),
-        (3, "recover"),
-        (4, "drain"),
-        (4, "recover"),
-    ],
+    [(1, "drain"), (1, "replace"), *itertools.product([2, 3, 4], ["drain", "recover"])],
 )
 def test_old_cluster_serves_no_client_while_a_lost_member_keeps_its_version_from_rising(version, remedy):
     with Cluster(4 if remedy == "drain" else 3, binary=get_release_binary(version)) as cluster:
