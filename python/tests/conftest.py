@@ -28,7 +28,8 @@ class LocalCluster:
 def reserve_ports(count: int) -> socket.socket:
     """Return a listener before `count` free ports. While it is open, no other worker chooses them."""
     while True:
-        first = random.randrange(10_000, 16_300, 100)
+        # Below the ports of the Rust tests, which run at the same time.
+        first = random.randrange(2_100, 7_000, 100)
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             for port in range(first + 1, first + 1 + count):
                 stack.enter_context(socket.create_server(("127.0.0.1", port)))

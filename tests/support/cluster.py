@@ -15,7 +15,8 @@ from pathlib import Path
 from support.requests import UnexpectedResponseError, encode_lines, send_request
 from support.system import BINARY, can_isolate, run_checked_command, wait_until
 
-PORT_BLOCKS = range(10_000, 16_300, 100)
+# Below the ports of the Rust tests, which run at the same time.
+PORT_BLOCKS = range(2_100, 7_000, 100)
 FIRST_GROUP_ID = 5000
 EPOCH_SHIFT = 40  # The bits of a document's version from this one up are its epoch.
 TRANSIENT_CODES = ("overloaded", "no_quorum", "outcome_unknown")
