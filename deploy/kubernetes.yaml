@@ -62,6 +62,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: { app: raftsearch }
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: raftsearch }
       containers:
         - name: raftsearch
           image: raftsearch # replace with the image that you built from deploy/Dockerfile
@@ -71,6 +77,7 @@ spec:
             - |
               id=`expr "${HOSTNAME##*-}" + 1`
               peers=raftsearch-peers:7801
+              [ -z "$ZONE" ] || export RAFTSEARCH_ZONE="$ZONE"
               if [ "$id" -le 3 ]; then
                 exec raftsearch node --id "$id" \
                   --initial-cluster "1=raftsearch-0.$peers,2=raftsearch-1.$peers,3=raftsearch-2.$peers"
@@ -81,6 +88,14 @@ spec:
             - { name: RAFTSEARCH_DATA_DIR, value: /var/lib/raftsearch/node }
             - { name: RAFTSEARCH_CREDENTIALS, value: /etc/raftsearch/credentials }
             - { name: RAFTSEARCH_LOG_FORMAT, value: json }
+            # Kubernetes 1.35 and later copy this label from the pod's machine. Without it, the node has no zone.
+            - name: ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
+          lifecycle:
+            # The Service removes a pod while it stops, so the node serves until no request is routed to it.
+            preStop:
+              exec: { command: [sleep, "5"] }
           ports:
             - { name: https, containerPort: 7701 }
             - { name: peer, containerPort: 7801 }

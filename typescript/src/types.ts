@@ -36,7 +36,9 @@ export interface TenantOptions {
   tenant?: string;
 }
 
-export interface WriteOptions extends TenantOptions, Pick<BulkLine, "if_version" | "external_version"> {
+export interface WriteOptions
+  extends TenantOptions,
+    Pick<BulkLine, "if_version" | "external_version" | "allow_equal_version"> {
   /** How long a node waits for the commit; by default 5000. */
   timeout_ms?: number;
   /** Makes a repeated call return the first one's result. By default each call has a random key. */

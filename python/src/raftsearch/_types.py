@@ -32,6 +32,7 @@ class WriteOptions(TypedDict, total=False):
         if_version: The version that the document must have; 0 means that it must not exist. Or the token of a write
             or a `get`, since which it must be unchanged. Unlike versions, tokens do not repeat after a rollback.
         external_version: A put or a delete applies only if this is above every one that the document has had.
+        allow_equal_version: Whether it also applies if `external_version` equals the highest of those.
         timeout_ms: How long one attempt waits for the commit.
         idempotency_key: Shared by all attempts; random by default.
     """
@@ -39,6 +40,7 @@ class WriteOptions(TypedDict, total=False):
     tenant: Identifier | None
     if_version: int | str | None
     external_version: int | None
+    allow_equal_version: bool | None
     timeout_ms: int
     idempotency_key: str
 
@@ -80,6 +82,7 @@ class BulkLine(TypedDict, total=False):
     remove_chunks: Sequence[Identifier] | None
     if_version: int | str | None
     external_version: int | None
+    allow_equal_version: bool | None
     source_version: int | None
 
 

@@ -143,6 +143,8 @@ pub enum UnconfirmedCause {
     ForcedRecovery,
     /// The key may be from cluster version 1, at which its filter matched other documents.
     AmbiguousFilter,
+    /// The key is from before cluster version 6, and has a hidden field such as `text.*`, which hides nothing.
+    InexactHiddenField,
 }
 
 impl fmt::Display for UnconfirmedCause {
@@ -150,6 +152,7 @@ impl fmt::Display for UnconfirmedCause {
         formatter.write_str(match self {
             Self::ForcedRecovery => "a forced recovery of the metadata may have lost its revocation",
             Self::AmbiguousFilter => "an upgrade from cluster version 1 may have widened its `filter`",
+            Self::InexactHiddenField => "its `hidden_fields` have a name such as `text.*`, which hides nothing",
         })
     }
 }

@@ -55,7 +55,7 @@ pub struct CollectionRequest {
     /// The analyzer's name; by default `standard`.
     #[serde(default = "get_default_analyzer", deserialize_with = "deserialize_analyzer")]
     pub analyzer: String,
-    /// Weights of named text fields, for searches that give none.
+    /// Weights of named text fields, which a search may override.
     #[serde(default, deserialize_with = "deserialize_or_default")]
     #[schema(value_type = BTreeMap<String, f64>)]
     pub field_weights: FieldWeights,
@@ -159,7 +159,7 @@ pub struct CollectionSettings {
     pub analyzer: String,
     /// The analyzer's version when the collection was created, or last reindexed with an analyzer.
     pub analyzer_version: u32,
-    /// Weights of named text fields, for searches that give none.
+    /// Weights of named text fields, which a search may override.
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, f64>)]
     pub field_weights: FieldWeights,

@@ -103,6 +103,14 @@ impl Metadata {
         serde_json::from_str::<Fields>(&self.0).ok().map(|fields| fields.language)
     }
 
+    /// Returns the document's external version. It fails for stored text that is not a JSON object.
+    pub fn find_external_version(&self) -> serde_json::Result<Option<u64>> {
+        match self.0.contains(crate::EXTERNAL_VERSION_KEY) {
+            true => Ok(MetadataEditor::new(self)?.get_external_version()),
+            false => Ok(None),
+        }
+    }
+
     /// Returns this metadata with each top-level key of `patch` replaced, or removed if its value is null.
     pub fn merge_patch(&self, patch: &Metadata) -> Self {
         self.try_merge_patch(patch).expect("metadata holds a JSON object")

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_FIELD_NAME_BYTES;
 use crate::{
     BoostTarget, Content, Error, ErrorCode, Filter, LANGUAGE_KEY, Metadata, PLAIN_TEXT_FIELD, Result, SearchRequest,
     Text,
@@ -24,10 +25,19 @@ impl HiddenFields {
             Some(("metadata", key)) => !key.is_empty() && !key.contains('.'),
             _ => false,
         };
-        self.0.iter().find(|path| !is_valid(path)).map_or(Ok(()), |path| {
-            Err(Error::invalid_request(format!(
-                "`hidden_fields` has \"{path:.64}\", but each must be `text.NAME`, or `metadata.KEY` with a top-level key"
-            )))
+        let (path, requirement) = match (self.0.iter().find(|path| !is_valid(path)), self.find_inexact_path()) {
+            (Some(path), _) => (path, "be `text.NAME`, or `metadata.KEY` with a top-level key"),
+            (None, Some(path)) => (path, "name one field exactly, without `*`, surrounding spaces or excess length"),
+            (None, None) => return Ok(()),
+        };
+        Err(Error::invalid_request(format!("`hidden_fields` has \"{path:.64}\", but each must {requirement}")))
+    }
+
+    /// Returns a path that would not hide the fields that it seems to name, such as `text.*`.
+    pub fn find_inexact_path(&self) -> Option<&String> {
+        self.0.iter().find(|path| {
+            let (kind, name) = path.split_once('.').unwrap_or_default();
+            name.contains('*') || name.trim() != name || kind == "text" && name.len() > MAX_FIELD_NAME_BYTES
         })
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::edit::list_elements;
 use crate::indexed_list::IndexedList;
 use crate::json_tree::{DuplicateKeys, parse_object};
-use crate::{JsonObject, JsonTree, Metadata, Scalar};
+use crate::{EXTERNAL_VERSION_KEY, JsonObject, JsonTree, Metadata, Scalar};
 
 /// Parsed metadata, into which a patch merges in time proportional to the patch.
 #[derive(Debug)]
@@ -52,9 +52,12 @@ impl MetadataEditor {
         self.entry_bytes.max(1) + 1
     }
 
-    /// Returns the value of `key`, if that is a scalar.
-    pub fn find_scalar(&self, key: &str) -> Option<&Scalar> {
-        if let JsonTree::Scalar(scalar) = self.values.get(key)? { Some(scalar) } else { None }
+    /// Returns the value of [`EXTERNAL_VERSION_KEY`], if it is a valid version.
+    pub fn get_external_version(&self) -> Option<u64> {
+        match self.values.get(EXTERNAL_VERSION_KEY)? {
+            JsonTree::Scalar(Scalar::Integer(version)) => u64::try_from(*version).ok(),
+            _ => None,
+        }
     }
 
     /// Returns the size of the value of `key` that [`Self::apply_edit`] would copy or index. It indexes a list only once,
@@ -70,6 +73,15 @@ impl MetadataEditor {
     /// Returns the keys.
     pub fn iterate_keys(&self) -> impl Iterator<Item = &str> {
         self.values.keys().map(String::as_str)
+    }
+
+    /// Returns whether `path` has a dot after the key of an object or a list that `patch` leaves in place. A filter would
+    /// reach into that value, whereas a patch names only top-level keys.
+    pub fn is_nested_path(&self, path: &str, patch: &Self) -> bool {
+        path.match_indices('.').map(|(offset, _)| &path[..offset]).any(|key| {
+            matches!(self.values.get(key), Some(JsonTree::Object(_) | JsonTree::Array(_)))
+                && !patch.values.contains_key(key)
+        })
     }
 
     /// Removes `removed` from the lists of its keys, then adds `added`, and merges `patch`, which overrides both.

@@ -70,7 +70,7 @@ pub struct ReindexStatus {
 pub struct SettingsUpdate {
     /// The replicas per shard.
     pub replicas: Option<u32>,
-    /// Replaces all weights of named text fields, for searches that give none.
+    /// Replaces all weights of named text fields, which a search may override.
     #[schema(value_type = Option<BTreeMap<String, f64>>)]
     pub field_weights: Option<FieldWeights>,
     /// A shard with more documents is split.

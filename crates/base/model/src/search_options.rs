@@ -66,7 +66,7 @@ pub struct TextOptions {
     pub prefix: bool,
     /// How many typing errors a word may have.
     pub fuzziness: Fuzziness,
-    /// Replaces the collection's field weights.
+    /// Replaces the collection's field weights. See [`crate::CollectionSettings::add_default_weights`].
     pub field_weights: Option<FieldWeights>,
 }
 

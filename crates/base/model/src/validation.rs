@@ -184,6 +184,21 @@ impl CollectionSettings {
         Ok(Some(Box::new(SearchRequest { vector, ..request.clone() })))
     }
 
+    /// Returns `request` with the collection's weight for each field that its `field_weights` do not name, unless that
+    /// changes nothing. Below cluster `version` 6, they replace all of the collection's weights.
+    pub fn add_default_weights(
+        &self,
+        request: &SearchRequest,
+        version: crate::FormatVersion,
+    ) -> Option<Box<SearchRequest>> {
+        let weights = request.text_options.field_weights.as_ref().filter(|_| version >= crate::FormatVersion::V6)?;
+        let mut completed =
+            self.field_weights.keys().any(|name| !weights.contains_key(name)).then(|| request.clone())?;
+        completed.text_options.field_weights =
+            Some(self.field_weights.clone().into_iter().chain(weights.clone()).collect());
+        Some(Box::new(completed))
+    }
+
     /// Returns `vector` in `target_type`, or fails if it does not fit that type and the collection.
     pub fn convert_vector<'a>(&self, vector: &'a Vector, target_type: VectorType) -> Result<Cow<'a, Vector>> {
         let Self { dimensions, vector_type, .. } = *self;

@@ -45,6 +45,13 @@ pub enum Change {
     /// A put of any kind that fails if the document has chunks, because its sender has not shown that it knows them.
     /// An entry below format version 5 has the put alone.
     Guarded(Box<Change>),
+    /// A [`Change::Versioned`] that also applies if its version equals the document's. It needs format version 6.
+    VersionedOrEqual {
+        /// As in [`Change::Versioned`].
+        external_version: u64,
+        /// What a put stores, or `None` for a delete.
+        content: Option<Box<Content>>,
+    },
 }
 
 impl Change {
@@ -68,7 +75,9 @@ impl Change {
         match self {
             Self::Put(content) | Self::Patch(content) => Some(content),
             Self::Edit(edit) => Some(&edit.content),
-            Self::Versioned { content, .. } | Self::Copied { content, .. } => content.as_deref(),
+            Self::Versioned { content, .. } | Self::VersionedOrEqual { content, .. } | Self::Copied { content, .. } => {
+                content.as_deref()
+            }
             Self::Guarded(put) => put.get_content(),
             Self::Delete => None,
         }
@@ -79,7 +88,9 @@ impl Change {
         match self {
             Self::Put(content) | Self::Patch(content) => Some(content),
             Self::Edit(edit) => Some(&mut edit.content),
-            Self::Versioned { content, .. } | Self::Copied { content, .. } => content.as_deref_mut(),
+            Self::Versioned { content, .. } | Self::VersionedOrEqual { content, .. } | Self::Copied { content, .. } => {
+                content.as_deref_mut()
+            }
             Self::Guarded(put) => put.get_content_mut(),
             Self::Delete => None,
         }
@@ -87,15 +98,35 @@ impl Change {
 
     /// Returns the external version of a put or a delete that has one.
     pub fn get_external_version(&self) -> Option<u64> {
-        if let Self::Versioned { external_version, .. } = self.get_unguarded() { Some(*external_version) } else { None }
+        match self.get_unguarded() {
+            Self::Versioned { external_version, .. } | Self::VersionedOrEqual { external_version, .. } => {
+                Some(*external_version)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the change is a [`Change::VersionedOrEqual`].
+    pub fn allows_equal_version(&self) -> bool {
+        matches!(self.get_unguarded(), Self::VersionedOrEqual { .. })
     }
 
     /// Returns this put or delete with `external_version`, if there is one. It fails for a patch.
-    pub fn with_external_version(self, external_version: Option<u64>) -> Result<Self> {
-        let Some(external_version) = external_version else { return Ok(self) };
+    pub fn with_external_version(self, external_version: Option<u64>, allows_equal: bool) -> Result<Self> {
+        let external_version = match external_version {
+            Some(version) => version,
+            None if allows_equal => {
+                return Err(Error::invalid_request("`allow_equal_version` is true, but `external_version` is absent"));
+            }
+            None => return Ok(self),
+        };
         let is_guarded = matches!(self, Self::Guarded(_));
         let content = self.into_content("external_version", external_version)?;
-        Ok(Self::Versioned { external_version, content }.with_guard(is_guarded))
+        let change = match allows_equal {
+            true => Self::VersionedOrEqual { external_version, content },
+            false => Self::Versioned { external_version, content },
+        };
+        Ok(change.with_guard(is_guarded))
     }
 
     /// Returns this put or delete as a copy of `source_version`, if there is one. It fails for a patch.
@@ -113,7 +144,9 @@ impl Change {
         Ok(match self {
             Self::Put(content) => Some(Box::new(content)),
             Self::Delete => None,
-            Self::Versioned { content, .. } | Self::Copied { content, .. } => content,
+            Self::Versioned { content, .. } | Self::VersionedOrEqual { content, .. } | Self::Copied { content, .. } => {
+                content
+            }
             Self::Guarded(put) => put.into_content(field, version)?,
             Self::Patch(_) | Self::Edit(_) => {
                 let message = format!("`{field}` is {version}, but only a put or a delete takes one");

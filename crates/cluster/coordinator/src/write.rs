@@ -138,6 +138,9 @@ impl Coordinator {
         if routes.generation.is_closed {
             return Err(routes.create_dropped_error());
         }
+        if operations.iter().any(|operation| operation.change.allows_equal_version()) {
+            self.get_cluster_version().check_feature(raftsearch_model::FormatVersion::V6, "`allow_equal_version`")?;
+        }
         if let Err(error) = self.wait_for_children(routes, &[shard], deadline).await {
             return Err(Error::new(error.code, error.message + "; the write was not applied"));
         }

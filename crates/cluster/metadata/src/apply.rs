@@ -260,6 +260,9 @@ impl ClusterState {
             self.first_version_4_group = self.next_group;
             self.initialize_key_confirmations();
         }
+        if self.version < FormatVersion::V6 && version >= FormatVersion::V6 {
+            self.record_inexact_keys();
+        }
         if self.version < FormatVersion::V5 && version >= FormatVersion::V5 {
             self.first_version_5_group = Some(self.next_group);
         }

@@ -20,20 +20,27 @@ pub struct KeyConfirmations {
     epochs: BTreeMap<String, u64>,
     /// The keys that have [`UnconfirmedCause::AmbiguousFilter`]. A revoked one stays, since a request may have just found it.
     ambiguous_ids: BTreeSet<String>,
+    /// Likewise for [`UnconfirmedCause::InexactHiddenField`], from version 6 on.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    inexact_ids: BTreeSet<String>,
 }
 
 impl ClusterState {
     /// Returns why the key `id` is unconfirmed. The list is empty if its grant is proven.
     pub fn list_unconfirmed_causes(&self, id: &str) -> Vec<UnconfirmedCause> {
-        let KeyConfirmations { epochs, ambiguous_ids } = &*self.key_confirmations;
+        let KeyConfirmations { epochs, ambiguous_ids, inexact_ids } = &*self.key_confirmations;
         // The kept metadata may have missed the raise to version 4, which its recovery repeats before it finishes.
         let proven_epoch = match self.version >= FormatVersion::V4 {
             true => epochs.get(id).copied().unwrap_or(0),
             false => self.get_marked_epoch(id).max(self.observed_key_epochs.0.get(id).copied().unwrap_or(0)),
         };
         let is_recovered = proven_epoch < get_epoch(self.index);
-        let ambiguity = ambiguous_ids.contains(id).then_some(UnconfirmedCause::AmbiguousFilter);
-        is_recovered.then_some(UnconfirmedCause::ForcedRecovery).into_iter().chain(ambiguity).collect()
+        let causes = [
+            is_recovered.then_some(UnconfirmedCause::ForcedRecovery),
+            ambiguous_ids.contains(id).then_some(UnconfirmedCause::AmbiguousFilter),
+            inexact_ids.contains(id).then_some(UnconfirmedCause::InexactHiddenField),
+        ];
+        causes.into_iter().flatten().collect()
     }
 
     /// Returns whether the key `id` exists and needs a confirmation.
@@ -61,16 +68,25 @@ impl ClusterState {
     /// Records that the entry at `index` proves the grant of the key `id`, if that exists.
     pub(crate) fn confirm_key(&mut self, id: &str, index: LogIndex) {
         let epoch = get_epoch(index);
-        let is_change = epoch > 0 || self.key_confirmations.ambiguous_ids.contains(id);
+        let KeyConfirmations { ambiguous_ids, inexact_ids, .. } = &*self.key_confirmations;
+        let is_change = epoch > 0 || ambiguous_ids.contains(id) || inexact_ids.contains(id);
         if self.version >= FormatVersion::V4 && is_change && self.api_keys.contains_key(id) {
             let confirmations = Arc::make_mut(&mut self.key_confirmations);
             confirmations.epochs.extend((epoch > 0).then(|| (id.to_owned(), epoch)));
             confirmations.ambiguous_ids.remove(id);
+            confirmations.inexact_ids.remove(id);
         }
     }
 
     pub(crate) fn remove_key_confirmation(&mut self, id: &str) {
         Arc::make_mut(&mut self.key_confirmations).epochs.remove(id);
+    }
+
+    /// Records the keys whose `hidden_fields` version 6 would refuse, when the version rises to it.
+    pub(crate) fn record_inexact_keys(&mut self) {
+        let keys =
+            self.api_keys.iter().filter(|(_, key)| key.grant.extension.hidden_fields.find_inexact_path().is_some());
+        Arc::make_mut(&mut self.key_confirmations).inexact_ids.extend(keys.map(|(id, _)| id.clone()));
     }
 
     /// Begins the confirmations when the version rises to 4, and removes the markers that held them.

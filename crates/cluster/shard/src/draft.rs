@@ -6,8 +6,8 @@ use raftsearch_blockfile::Corruption;
 use raftsearch_index::{Index, Result};
 use raftsearch_model::limits::{MAX_METADATA_BYTES, MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{
-    Chunk, ChunkedSize, Content, DocumentKey, EXTERNAL_VERSION_KEY, Edit, EditRefusal, FormatVersion, LogIndex,
-    Metadata, MetadataEditor, Scalar, Text, Vector, WriteEffect, merge_chunks,
+    Chunk, ChunkedSize, Content, DocumentKey, Edit, EditRefusal, FormatVersion, LogIndex, Metadata, MetadataEditor,
+    Text, Vector, WriteEffect, merge_chunks,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -79,7 +79,7 @@ impl Draft {
     }
 
     pub(crate) fn get_external_version(&self) -> Option<u64> {
-        get_external_version(&self.metadata)
+        self.metadata.get_external_version()
     }
 
     /// Applies `edit` entirely or not at all, by the rules of `entry_version`. They keep a vector from describing a text
@@ -154,8 +154,21 @@ impl Draft {
             }
         }
         let metadata_patch = parse_metadata(&patch.metadata)?;
-        let result = if added_values != Metadata::default() || removed_values != Metadata::default() {
-            let (added, removed) = (parse_metadata(&added_values)?, parse_metadata(&removed_values)?);
+        let list_edits = (added_values != Metadata::default() || removed_values != Metadata::default())
+            .then(|| Ok::<_, Corruption>([parse_metadata(&added_values)?, parse_metadata(&removed_values)?]))
+            .transpose()?;
+        let is_nested = |path| self.metadata.is_nested_path(path, &metadata_patch);
+        if shard_version >= FormatVersion::V6
+            && list_edits
+                .iter()
+                .flatten()
+                .chain([&metadata_patch])
+                .flat_map(MetadataEditor::iterate_keys)
+                .any(is_nested)
+        {
+            return Ok(Outcome::PatchOfNestedPath);
+        }
+        let result = if let Some([added, removed]) = list_edits {
             // Earlier releases rebuilt the lists for each edit, and the work decides where their entries end.
             self.loaded_bytes += if shard_version < FormatVersion::V5 {
                 self.metadata.get_byte_count()
@@ -320,19 +333,13 @@ fn merge_fields<K: Ord + std::borrow::Borrow<str>, V>(
 }
 
 pub(crate) fn parse_metadata(metadata: &Metadata) -> Result<MetadataEditor, Corruption> {
-    MetadataEditor::new(metadata).map_err(|error| Corruption::new(format!("the metadata is malformed: {error}")))
-}
-
-fn get_external_version(metadata: &MetadataEditor) -> Option<u64> {
-    match metadata.find_scalar(EXTERNAL_VERSION_KEY)? {
-        Scalar::Integer(version) => u64::try_from(*version).ok(),
-        _ => None,
-    }
+    MetadataEditor::new(metadata).map_err(describe_malformed_metadata)
 }
 
 pub(crate) fn parse_external_version(metadata: &Metadata) -> Result<Option<u64>, Corruption> {
-    match metadata.as_json().contains(EXTERNAL_VERSION_KEY) {
-        true => Ok(get_external_version(&parse_metadata(metadata)?)),
-        false => Ok(None),
-    }
+    metadata.find_external_version().map_err(describe_malformed_metadata)
+}
+
+fn describe_malformed_metadata(error: impl std::fmt::Display) -> Corruption {
+    Corruption::new(format!("the metadata is malformed: {error}"))
 }

@@ -64,7 +64,8 @@ pub(crate) fn has_versioned_deletion(entry: &[u8]) -> bool {
         entry => return matches!(entry, Some((_, Entry::RaiseVersions(_)))),
     };
     let is_match = |operation: &Operation| {
-        matches!(operation.change.get_unguarded(), Change::Versioned { content: None, .. } | Change::Copied { .. })
+        let change = operation.change.get_unguarded();
+        change.is_delete() && change.get_external_version().is_some() || matches!(change, Change::Copied { .. })
     };
     write.decode().is_ok_and(|write| write.operations.iter().any(is_match))
 }

@@ -139,7 +139,10 @@ impl<'a> EntryWriter<'a> {
                 return self.delete_document(key);
             }
             Change::Versioned { external_version, content } => {
-                return self.apply_versioned(key, external_version, content);
+                return self.apply_versioned(key, external_version, false, content);
+            }
+            Change::VersionedOrEqual { external_version, content } => {
+                return self.apply_versioned(key, external_version, true, content);
             }
             Change::Copied { source_version, empty_index, generation, content } => {
                 return self.apply_copy(key, source_version, empty_index, generation, content);
@@ -259,7 +262,14 @@ impl<'a> EntryWriter<'a> {
     }
 
     /// Puts `content`, or else deletes, if `given` is above every external version that the document is known to have had.
-    fn apply_versioned(&mut self, key: DocumentKey, given: u64, content: Option<Box<Content>>) -> Result<Outcome> {
+    /// With `allows_equal`, it may equal the highest.
+    fn apply_versioned(
+        &mut self,
+        key: DocumentKey,
+        given: u64,
+        allows_equal: bool,
+        content: Option<Box<Content>>,
+    ) -> Result<Outcome> {
         let mut stored = self.deleted_versions.lock().find_version(&key)?;
         if let Some(draft) = self.take_draft(&key)? {
             stored = stored.max(draft.get_external_version());
@@ -267,7 +277,7 @@ impl<'a> EntryWriter<'a> {
                 if self.entry.iter_key_hashes().len() <= MAX_ATOMIC_OPERATIONS { 0 } else { usize::MAX };
             self.release_draft(key.clone(), draft, max_work_bytes)?;
         }
-        if let Some(stored) = stored.filter(|&stored| stored >= given) {
+        if let Some(stored) = stored.filter(|&stored| stored > given || stored == given && !allows_equal) {
             return Ok(Outcome::ExternalVersionConflict { given, stored });
         }
         let Some(content) = content else {

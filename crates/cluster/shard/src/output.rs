@@ -70,6 +70,7 @@ pub(crate) enum Outcome {
     ChunksTooLarge(ChunkedSize),
     PutOverUnknownChunks,
     VectorOfStoredText,
+    PatchOfNestedPath,
 }
 
 impl Output {
@@ -162,6 +163,10 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
         ),
         Outcome::ListEditOfObject => Error::invalid_request(
             "a key of `add` or `remove` holds an object in the document's `metadata`, not a list",
+        ),
+        Outcome::PatchOfNestedPath => Error::invalid_request(
+            "a key with a dot names a value inside an object or a list of the document's `metadata`, but a patch changes \
+             only top-level keys; send the whole object or list under its top-level key",
         ),
         Outcome::ExternalVersionConflict { given, stored } => Error::new(
             ErrorCode::VersionConflict,

@@ -34,6 +34,8 @@ pub struct RetentionResult {
     /// By collection, the ids of the older backups that retention has not counted, newest first. They are outside the
     /// series of the new backup, or an unfinished restore may need them.
     pub exempt_backups: BTreeMap<String, Vec<String>>,
+    /// Whether the bucket has versioning, and so keeps the content of a deleted file.
+    pub keeps_deleted_files: bool,
 }
 
 impl Repository {
@@ -111,6 +113,11 @@ impl Repository {
                 reduced_manifests.push(manifest);
             }
         }
+        // While versioning is suspended, only the older files have a version.
+        let mut keeps_deleted_files = false;
+        for id in empty_ids.last().into_iter().chain([&newest.id]) {
+            keeps_deleted_files |= self.has_version_id(&get_manifest_path(id)).await?;
+        }
         if surplus_times != earlier_times {
             self.write_file(&SURPLUS_FILE.into(), serde_json::to_vec(&surplus_times)?).await?;
         }
@@ -121,7 +128,12 @@ impl Repository {
         // The directory of the leases belongs to the user who ran the first restore.
         self.delete_paths(empty_ids.iter().map(|id| get_lease_path(id)).collect()).await.ok();
         self.delete_objects(&unused_names).await?;
-        Ok(RetentionResult { deleted_count: empty_ids.len(), surplus_count: surplus_times.len(), exempt_backups })
+        Ok(RetentionResult {
+            deleted_count: empty_ids.len(),
+            surplus_count: surplus_times.len(),
+            exempt_backups,
+            keeps_deleted_files,
+        })
     }
 
     /// Runs `task`, and meanwhile keeps the backup `id` from expiring if the repository is writable.
@@ -137,6 +149,12 @@ impl Repository {
             }
         };
         tokio::select! { result = task => result, result = renew_periodically => result }
+    }
+
+    /// S3 reports the version id `null` for a file that was written without versioning.
+    async fn has_version_id(&self, path: &Path) -> Result<bool> {
+        let file = self.retry_request(|| self.store.get(path)).await?;
+        Ok(file.meta.version.is_some_and(|id| id != "null"))
     }
 
     /// Writes a file, unless the repository is read-only, full or slow. Returns whether it did.

@@ -93,6 +93,9 @@ pub struct RestoreArguments {
     /// Write into a collection that exists. Documents of the backup replace theirs, and the others stay.
     #[arg(long)]
     merge: bool,
+    /// Also replace the documents that have had a higher external version than the backup's.
+    #[arg(long, requires = "merge")]
+    ignore_external_versions: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
@@ -134,9 +137,15 @@ pub async fn run_backup(arguments: BackupArguments) -> Result<()> {
         print_line(format_backups(&manifest))?;
         if let Some((manifest, kept_count)) = manifest.zip(keep) {
             let grace_period = Duration::from_secs(3600) * grace_hours;
-            let RetentionResult { deleted_count, surplus_count, exempt_backups } =
+            let RetentionResult { deleted_count, surplus_count, exempt_backups, keeps_deleted_files } =
                 repository.delete_old_backups(&manifest, &restores, kept_count.get(), grace_period).await?;
             print_line(format_args!("Deleted {deleted_count} older backups."))?;
+            if keeps_deleted_files {
+                print_line(
+                    "The bucket has versioning, so it still holds the content of all deleted backups, including erased \
+                     tenants. Delete its noncurrent object versions, for example with a lifecycle rule.",
+                )?;
+            }
             if surplus_count > 0 {
                 print_line(format_args!(
                     "{surplus_count} surplus backups are within their {grace_hours} grace hours."
@@ -208,6 +217,7 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
         routing: arguments.routing,
         replicas: arguments.replicas,
         may_merge: arguments.merge,
+        ignores_external_versions: arguments.ignore_external_versions,
         concurrency: transfer.concurrency.get(),
     };
     let progress_bar = create_progress_bar()?;
@@ -235,10 +245,16 @@ pub async fn run_restore(arguments: RestoreArguments) -> Result<()> {
 }
 
 fn report_collection(backup_id: &str, name: &str, restored: &RestoredCollection) -> Result<()> {
-    let RestoredCollection { document_count, excluded_count, omitted_synonym_count, .. } = *restored;
+    let RestoredCollection { document_count, excluded_count, outdated_count, omitted_synonym_count, .. } = *restored;
     print_line(format_args!("Restored {document_count} documents of backup {backup_id} to \"{name}\"."))?;
     if excluded_count > 0 {
         print_line(format_args!("Left out {excluded_count} documents of excluded tenants."))?;
+    }
+    if outdated_count > 0 {
+        print_line(format_args!(
+            "Left out {outdated_count} documents that have had a higher external version since the backup. Send them again \
+             with `allow_equal_version`, or return to the backup's with --ignore-external-versions."
+        ))?;
     }
     if omitted_synonym_count > 0 {
         print_line(format_args!("Left out {omitted_synonym_count} synonym entries without a searchable word."))?;

@@ -98,6 +98,7 @@ impl Collection {
             target += &format!("&if_version={version}");
         }
         target.extend(operation.change.get_external_version().map(|version| format!("&external_version={version}")));
+        target.extend(operation.change.allows_equal_version().then_some("&allow_equal_version=true"));
         let request = Request::new(method, target, body, options.timeout);
         let mut outcomes =
             self.send_write(request, options, |body| Ok(vec![Ok(json::decode_write_result(body)?)])).await?;

@@ -36,6 +36,8 @@ pub struct Batch {
     pub key_hashes: HashSet<u128>,
     /// For each line, the hash of its document's key if it is a put.
     pub put_key_hashes: Vec<Option<u64>>,
+    /// For each line, its [`LineSummary::may_be_outdated`].
+    pub may_be_outdated: Vec<bool>,
     /// Whether applying its lines twice changes the result: it has an `append`, or a row that would undo a later one.
     pub is_unrepeatable: bool,
     /// Whether its keys had expired when it was formed, so that it lacks the rows that must not apply twice.
@@ -76,6 +78,7 @@ impl Batch {
             Ok(line) => {
                 self.key_hashes.insert(line.key_hash);
                 self.put_key_hashes.push(line.is_put.then_some(line.key_hash as u64));
+                self.may_be_outdated.push(line.may_be_outdated);
                 let has_patch = self.unconditional_keys.get(&line.key_hash).copied();
                 self.is_unrepeatable |=
                     line.has_append || has_patch.is_some_and(|it| line.is_conditional || it && line.requires_absence);

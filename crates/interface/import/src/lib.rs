@@ -18,10 +18,12 @@ mod parquet_file;
 mod parquet_index;
 mod parquet_pages;
 mod parquet_types;
+mod private_comments;
 mod records;
 mod report;
 mod source;
 mod table;
+mod text_column;
 mod upload;
 mod vectors;
 
@@ -92,7 +94,13 @@ pub async fn import_file(
     let options =
         format!("{:?}", (&name, &mapping, &arguments.source, arguments.batch_size, arguments.allow_dot_segments));
     // The checkpoints of earlier releases lack these options.
-    let options = options.replace(", header_line: None", "").replace(", chunks_as_metadata: false", "");
+    let defaults = [
+        ", header_line: None",
+        ", chunks_as_metadata: false",
+        ", private_comments: None",
+        ", ignore_external_versions: false",
+    ];
+    let options = defaults.iter().fold(options, |options, default| options.replace(default, ""));
     let report =
         Report::open(arguments.report, &collection, &file, &options, mapping.no_overwrite, progress_bar).await?;
     let batches = batch::read_batches(source, mapping, &report.checkpoint, arguments.batch_size as usize)?;

@@ -5,20 +5,21 @@ use std::collections::HashSet;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
+use raftsearch_model::{EXTERNAL_VERSION_KEY, Metadata, PLAIN_TEXT_FIELD};
 use regex::Regex;
 use serde::Serialize;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::cell::{ColumnType, parse_column_type};
 use super::compile_pattern;
 use super::object::{Json, Object, is_same_name, normalize_name, parse_array};
+use super::private_comments::{PRIVATE_COMMENTS_FIELD, PrivateComments, remove_private_comments};
 use super::source::{MAX_ROW_BYTES, Row};
+use super::text_column::remove_text_column;
 
 const DEFAULT_TEXT_COLUMN: &str = "text";
 pub const CHUNKS_COLUMN: &str = "chunks";
-/// The keys under which help desks keep the text of a comment, in order of preference.
-const COMMENT_TEXT_KEYS: [&str; 7] = ["plain_body", "body_text", "body", "text", "content", "message", "comment"];
 /// The fields that only a patch has. In other rows, columns with these names are metadata.
 const PATCH_FIELDS: [&str; 6] = ["append", "add", "remove", "remove_vector", "put_chunks", "remove_chunks"];
 /// Names of columns that probably identify their rows.
@@ -26,6 +27,9 @@ static ID_COLUMN_NAME: LazyLock<Regex> = LazyLock::new(|| {
     let subjects = "ticket|issue|case|conversation|incident|request|article|document|doc|record";
     compile_pattern(&format!("^({subjects})?_?(id|uuid|guid|key|number|no|#)$"))
 });
+/// Names of columns that probably hold vectors, and values that are lists of numbers, also as the text of a CSV cell.
+static VECTOR_COLUMN_NAME: LazyLock<Regex> = LazyLock::new(|| compile_pattern("(?i)embed|vector|(^|_)(emb|vec)$"));
+static NUMBER_LIST: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r#"^"?\[\s*-?[\d.]"#));
 
 /// Names are compared without regard to case, and with spaces and hyphens as underscores. A name such as
 /// _source.subject reaches into nested objects.
@@ -63,6 +67,12 @@ pub struct Mapping {
     /// Store the column `chunks` as a metadata key, instead of as the document's chunks.
     #[arg(long)]
     chunks_as_metadata: bool,
+    /// What to do with comments that are marked as private, as by "public": false [default: reject their rows].
+    #[arg(long, value_name = "MODE")]
+    private_comments: Option<PrivateComments>,
+    /// Write an exported row even if its document has had a higher external version than its `_external_version`.
+    #[arg(long, help_heading = None)]
+    ignore_external_versions: bool,
     /// Skip rows whose documents exist, so that a backfill does not overwrite live edits.
     #[arg(long, help_heading = None)]
     pub no_overwrite: bool,
@@ -96,11 +106,20 @@ struct BulkLine<'a> {
     id: &'a str,
     tenant: Option<&'a str>,
     if_version: Option<u64>,
+    #[serde(flatten)]
+    exported_version: Option<ExportedVersion>,
     text: Option<ValueOrObject<'a>>,
     vector: Option<Json<'a>>,
     metadata: Option<ValueOrObject<'a>>,
     #[serde(flatten)]
     other_fields: Object<'a>,
+}
+
+/// The fields that keep an exported document from replacing a newer version of itself.
+#[derive(Serialize)]
+struct ExportedVersion {
+    external_version: u64,
+    allow_equal_version: bool,
 }
 
 /// What the order and the repetition of a bulk line depend on.
@@ -114,6 +133,8 @@ pub struct LineSummary {
     pub requires_absence: bool,
     /// Whether the line has a version that keeps its repetition from applying. An `if_version` of 0 applies again after a deletion.
     pub is_conditional: bool,
+    /// Whether a version conflict can only mean that the document is newer than the row's `_external_version`.
+    pub may_be_outdated: bool,
 }
 
 impl Mapping {
@@ -228,11 +249,16 @@ impl Mapping {
         let is_patch = op.as_ref().is_some_and(|op| op.get() == "\"patch\"");
         let is_put = is_put_operation(op.as_deref());
         let mut other_fields = Object::default();
-        for name in PATCH_FIELDS.into_iter().filter(|_| is_patch).chain(["external_version"]) {
+        for name in PATCH_FIELDS.into_iter().filter(|_| is_patch).chain(["external_version", "allow_equal_version"]) {
             other_fields.0.extend(self.remove_field(&mut columns, name)?.map(|value| (name.to_owned(), value)));
         }
+        let text_columns = Vec::from_iter(self.iter_text_columns());
+        let private_text = remove_private_comments(&mut columns, &text_columns, self.private_comments)?;
         let column_count = columns.0.len();
-        let text = self.remove_text(&mut columns, is_patch)?;
+        let mut text = self.remove_text(&mut columns, is_patch)?;
+        if self.private_comments == Some(PrivateComments::Separate) {
+            text = add_private_text(text, private_text)?;
+        }
         let vector = columns.remove_value(self.get_vector_column())?;
         let mut has_content_column =
             columns.0.len() < column_count || !self.text_columns.is_empty() || self.vector_column.is_some();
@@ -253,6 +279,12 @@ impl Mapping {
             "the row has neither a text nor a vector column; pass --text-column with one of {:?}",
             Vec::from_iter(columns.iter_names())
         );
+        if vector.is_none() && op.is_none() && self.vector_column.is_none() {
+            self.check_unused_vectors("", &columns)?;
+            if let Some(Ok(entries)) = object.as_ref().map(|object| Object::parse(object.get())) {
+                self.check_unused_vectors(&format!("{}.", self.get_metadata_column()), &entries)?;
+            }
+        }
         if !is_put {
             // An emptied object would replace the stored one. A table has null in the other columns of a delete.
             let mut original = Object::parse(&row.json)?;
@@ -270,12 +302,19 @@ impl Mapping {
         }
         let metadata = merge_metadata(self.get_metadata_column(), object.as_deref(), columns)?;
         let has_append = other_fields.find_key("append").is_some();
-        let is_conditional =
-            if_version.is_some_and(|version| version > 0) || other_fields.find_key("external_version").is_some();
+        let has_external_version = other_fields.find_key("external_version").is_some();
+        let is_conditional = if_version.is_some_and(|version| version > 0) || has_external_version;
+        let exported_version = match &metadata {
+            Some(metadata) if is_put && !has_external_version && !self.ignore_external_versions => {
+                find_exported_version(&row.json, metadata)?
+            }
+            _ => None,
+        };
+        let may_be_outdated = exported_version.is_some() && if_version.is_none();
         let start = body.len();
         serde_json::to_writer(
             &mut *body,
-            &BulkLine { op, id: &id, tenant, if_version, text, vector, metadata, other_fields },
+            &BulkLine { op, id: &id, tenant, if_version, exported_version, text, vector, metadata, other_fields },
         )?;
         // In valid JSON, a line feed occurs only between tokens.
         if memchr::memchr(b'\n', &body[start..]).is_some() {
@@ -290,7 +329,22 @@ impl Mapping {
             is_patch,
             requires_absence: if_version == Some(0),
             is_conditional,
+            may_be_outdated,
         })
+    }
+
+    /// Fails if one of `entries`, whose paths begin with `prefix`, seems to be a vector that would become metadata.
+    fn check_unused_vectors(&self, prefix: &str, entries: &Object) -> Result<()> {
+        for (name, value) in &entries.0 {
+            let is_vector = NUMBER_LIST.is_match(value.get()) && VECTOR_COLUMN_NAME.is_match(name);
+            if let Some(path) = is_vector.then(|| format!("{prefix}{name}")).filter(|path| !self.has_type(path)) {
+                bail!(
+                    "the row has no `vector`, but `{path}` looks like one; pass --vector-column {path:?}, or \
+                     --type \"{path}=json\" to store it as metadata"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Parses a row, and applies `--ignore-column` and `--type`.
@@ -368,6 +422,34 @@ impl Mapping {
     }
 }
 
+/// Returns `text` as named fields, with `private_text` as one of them.
+fn add_private_text<'a>(
+    text: Option<ValueOrObject<'a>>,
+    private_text: Option<Json<'a>>,
+) -> Result<Option<ValueOrObject<'a>>> {
+    let mut fields = match text {
+        Some(ValueOrObject::Object(fields)) => fields,
+        Some(ValueOrObject::Value(value)) if value.get().starts_with('{') => {
+            let fields = Object::parse(value.get())?.0.into_iter();
+            Object(fields.map(|(name, text)| (name, Cow::Owned(text.into_owned()))).collect())
+        }
+        Some(ValueOrObject::Value(value)) => Object(vec![(PLAIN_TEXT_FIELD.to_owned(), value)]),
+        None => Object::default(),
+    };
+    fields.0.extend(private_text.map(|text| (PRIVATE_COMMENTS_FIELD.to_owned(), text)));
+    fields.check_unique_keys(0)?;
+    Ok((!fields.0.is_empty()).then_some(ValueOrObject::Object(fields)))
+}
+
+fn find_exported_version(row_json: &str, metadata: &ValueOrObject) -> Result<Option<ExportedVersion>> {
+    if !row_json.contains(EXTERNAL_VERSION_KEY) {
+        return Ok(None);
+    }
+    // The server reports metadata that is no object.
+    let version = Metadata::from_stored_json(serde_json::to_string(metadata)?).find_external_version().ok().flatten();
+    Ok(version.map(|external_version| ExportedVersion { external_version, allow_equal_version: true }))
+}
+
 fn is_put_operation(op: Option<&RawValue>) -> bool {
     op.is_none_or(|op| op.get() == "\"put\"")
 }
@@ -377,60 +459,6 @@ fn generate_id(row_json: &str, row_index: u64) -> String {
     const MAX_SHORT_INPUT_BYTES: usize = 16;
     let seed = if row_json.len() <= MAX_SHORT_INPUT_BYTES { xxh3_64(&row_index.to_le_bytes()) } else { row_index };
     format!("{:032x}", xxh3_128_with_seed(row_json.as_bytes(), seed))
-}
-
-/// Removes the text at `path`. The elements of a list become paragraphs. Of a list of comments, only the texts are
-/// removed, so that their authors and dates stay in the metadata.
-fn remove_text_column<'a>(columns: &mut Object<'a>, path: &str) -> Result<Option<Json<'a>>> {
-    let is_string = columns.0.iter().any(|(key, value)| key == path && value.get().starts_with('"'));
-    let comments = if is_string { None } else { remove_comment_texts(columns, path)? };
-    let value = if comments.is_some() { comments } else { columns.remove_value(path)? };
-    let Some(value) = value else { return Ok(None) };
-    if value.get().starts_with(['"', '{']) {
-        return Ok(Some(value));
-    }
-    let mut paragraphs = Vec::new();
-    for element in parse_array(&value).unwrap_or_else(|| vec![&value]) {
-        match element.get() {
-            "null" => {}
-            text if text.starts_with(['{', '[']) => bail!("`{path}` holds {text:.64}, which is not a text"),
-            text if text.starts_with('"') => paragraphs.push(&text[1..text.len() - 1]),
-            text => paragraphs.push(text),
-        }
-    }
-    let text = (!paragraphs.is_empty()).then(|| RawValue::from_string(format!("\"{}\"", paragraphs.join(r"\n\n"))));
-    Ok(text.transpose()?.map(Cow::Owned))
-}
-
-/// Removes and returns the text of each element, if the value at `path` is a list with objects.
-fn remove_comment_texts<'a>(columns: &mut Object<'a>, path: &str) -> Result<Option<Json<'a>>> {
-    let (mut first_comment, mut texts) = (None, Vec::new());
-    columns.edit_values(path, &mut |value| {
-        let elements = parse_array(value).unwrap_or_default();
-        if !elements.iter().any(|element| element.get().starts_with('{')) {
-            return Ok(Some(value.to_owned()));
-        }
-        let mut comments = Vec::new();
-        for element in elements {
-            if !element.get().starts_with('{') {
-                texts.push(element.to_owned());
-                continue;
-            }
-            first_comment.get_or_insert_with(|| format!("{:.100}", element.get()));
-            let mut comment = Object::parse(element.get())?;
-            let indexes = COMMENT_TEXT_KEYS.into_iter().filter_map(|key| comment.find_key(key));
-            let index = indexes.min_by_key(|&index| matches!(comment.0[index].1.get(), "null" | "\"\""));
-            texts.extend(index.map(|index| comment.0.remove(index).1.into_owned()));
-            comments.push(comment);
-        }
-        Ok(Some(to_raw_value(&comments)?))
-    })?;
-    let Some(comment) = first_comment else { return Ok(None) };
-    ensure!(
-        !texts.is_empty(),
-        "`{path}` holds objects such as {comment}; name their text with --text-column {path}.KEY"
-    );
-    Ok(Some(Cow::Owned(if texts.len() > 1 { to_raw_value(&texts)? } else { texts.remove(0) })))
 }
 
 /// Removes an id or a tenant, which is a string or an integer.

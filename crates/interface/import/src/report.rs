@@ -117,26 +117,29 @@ impl Report {
     pub fn record_batch(&mut self, batch: &Batch, outcomes: Vec<raftsearch_model::Result<WriteResult>>) -> Result<()> {
         let imported_lines = batch.put_key_hashes.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
         self.put_key_hashes.extend(imported_lines.filter_map(|(key_hash, _)| *key_hash));
-        let (mut counts, mut outcomes, mut rejections) = (self.checkpoint.counts, outcomes.into_iter(), String::new());
+        let mut outcomes = outcomes.into_iter().zip(&batch.may_be_outdated);
+        let (mut counts, mut rejections) = (self.checkpoint.counts, String::new());
         counts.skipped += batch.superseded_count;
         counts.possibly_applied += batch.unrepeatable_count;
         for row in &batch.rows {
             let reason = match &row.defect {
                 Some(defect) => defect.clone(),
                 None => match outcomes.next().context("the bulk response has too few items")? {
-                    Ok(_) => {
+                    (Ok(_), _) => {
                         counts.imported += 1;
                         continue;
                     }
-                    Err(error) if self.skips_conflicts && error.code == ErrorCode::VersionConflict => {
+                    (Err(error), &may_be_outdated)
+                        if (self.skips_conflicts || may_be_outdated) && error.code == ErrorCode::VersionConflict =>
+                    {
                         counts.skipped += 1;
                         continue;
                     }
-                    Err(error) if batch.is_repetition && error.message == UNREPEATABLE_PART => {
+                    (Err(error), _) if batch.is_repetition && error.message == UNREPEATABLE_PART => {
                         counts.possibly_applied += 1;
                         error.message
                     }
-                    Err(error)
+                    (Err(error), _)
                         if batch.is_repetition
                             && matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound) =>
                     {
@@ -144,7 +147,7 @@ impl Report {
                         let cause = describe_row_error(row, ClientError::Api(error))?;
                         format!("the interrupted import may have applied this row: {cause}")
                     }
-                    Err(error) => describe_row_error(row, ClientError::Api(error))?,
+                    (Err(error), _) => describe_row_error(row, ClientError::Api(error))?,
                 },
             };
             counts.rejected += 1;

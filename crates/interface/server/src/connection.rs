@@ -14,7 +14,7 @@ use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::Query;
 use axum::http::header::{CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, EXPECT};
-use axum::http::{HeaderName, HeaderValue, StatusCode, Uri};
+use axum::http::{HeaderName, HeaderValue, Method, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -31,7 +31,7 @@ use raftsearch_node::{Node, RequestProgress};
 use raftsearch_runtime::system::is_reserved_descriptor;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
@@ -44,6 +44,7 @@ use crate::config::{Security, ServerConfig};
 use crate::connection_memory::{ConnectionMemory, MAX_BUFFER_BYTES};
 use crate::deadline::{ConnectionDeadline, ObservedStream};
 use crate::delivery::LargeBody;
+use crate::idle_connections::IdleConnections;
 use crate::monitoring::{MetricsRecorder, RequestMetrics};
 use crate::refusals::RefusalPacer;
 use crate::request_log::{REQUEST_ID, RequestLog};
@@ -54,6 +55,11 @@ use crate::suspension::{SuspensionDetector, TICK_INTERVAL};
 
 /// The read buffer of a connection past the limit, which is the least that hyper accepts.
 const EXCESS_BUFFER_BYTES: usize = 8 << 10;
+/// How often, and at what interval, a connection past the limit checks whether an idle one has closed.
+const ADMISSION_RETRY_COUNT: usize = 50;
+const ADMISSION_RETRY_DELAY: Duration = Duration::from_millis(5);
+/// The routes that a connection past the limit may use, so that no supervisor takes a busy node for a failed one.
+const PROBE_PATHS: [&str; 3] = ["/health", "/ready", "/metrics"];
 /// The first byte that a TLS client sends.
 const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 /// The pause after a failed `accept`, which usually means that the process has no free file descriptor.
@@ -91,6 +97,7 @@ pub async fn serve<T>(
         router: create_router(state.clone()),
         connections: Semaphore::new(state.config.max_connections),
         excess_connections: Semaphore::new(state.config.max_excess_connections),
+        idle_connections: IdleConnections::default(),
         stop_sender: watch::Sender::new(false),
         metrics: RequestMetrics::new(),
         log: RequestLog::new(),
@@ -137,6 +144,7 @@ struct HttpServer {
     router: Router,
     connections: Semaphore,
     excess_connections: Semaphore,
+    idle_connections: IdleConnections,
     /// Each connection holds a receiver while it may have a request in progress.
     stop_sender: watch::Sender<bool>,
     metrics: RequestMetrics,
@@ -148,7 +156,7 @@ struct ConnectionState<'a> {
     is_encrypted: bool,
     /// The value of [`CLIENT_ADDRESS`].
     client_address: HeaderValue,
-    /// It is an error for a connection past a limit, and answers all of its requests.
+    /// It is an error for a connection past a limit, and answers all of its requests but probes.
     memory: Result<ConnectionMemory<'a>, Error>,
     deadline: Arc<ConnectionDeadline>,
     has_unread_body: Arc<AtomicBool>,
@@ -214,17 +222,26 @@ impl HttpServer {
         poll_fn(|context| if is_stale() { Poll::Ready(()) } else { connection.as_mut().poll(context) }).await;
     }
 
-    async fn serve_connection(&self, stream: std::net::TcpStream) {
-        let client_timeout = self.state.config.client_timeout;
+    fn try_admit_connection(&self) -> Result<(SemaphorePermit<'_>, ConnectionMemory<'_>), Error> {
         let permit = self.connections.try_acquire().map_err(|_| {
             let message = format!("the node has {} connections, which is its limit", self.state.config.max_connections);
             Error::new(ErrorCode::Overloaded, message)
-        });
-        let (_permit, memory) = match permit {
-            Ok(permit) => (
-                Some(permit),
-                ConnectionMemory::try_new(&self.state.node.get_runtime().memory).map_err(create_overload_error),
-            ),
+        })?;
+        Ok((permit, ConnectionMemory::try_new(&self.state.node.get_runtime().memory).map_err(create_overload_error)?))
+    }
+
+    async fn serve_connection(&self, stream: std::net::TcpStream) {
+        let client_timeout = self.state.config.client_timeout;
+        let mut admission = self.try_admit_connection();
+        for _ in 0..ADMISSION_RETRY_COUNT {
+            if admission.is_ok() || !self.idle_connections.close_oldest_connections() {
+                break;
+            }
+            tokio::time::sleep(ADMISSION_RETRY_DELAY).await;
+            admission = self.try_admit_connection();
+        }
+        let (_permit, memory) = match admission {
+            Ok((permit, memory)) => (Some(permit), Ok(memory)),
             Err(error) => (None, Err(error)),
         };
         let result = if memory.is_ok() {
@@ -275,6 +292,7 @@ impl HttpServer {
     ) -> io::Result<()> {
         let mut stop = self.stop_sender.subscribe();
         let memory = state.memory.as_ref().ok();
+        let _registration = memory.map(|_| self.idle_connections.register_connection(&state.deadline));
         let buffer_bytes = if memory.is_some() { MAX_BUFFER_BYTES } else { EXCESS_BUFFER_BYTES };
         let stream = TokioIo::new(ObservedStream { stream, deadline: &state.deadline, memory });
         let service = service_fn(|request| self.handle_request(request, &state));
@@ -311,6 +329,7 @@ impl HttpServer {
         let request = request.map(|body| ObservedBody::new(body, connection.has_unread_body.clone()));
         let reservation = match &connection.memory {
             Ok(memory) => memory.begin_request(request.body().size_hint().exact()).map_err(create_overload_error),
+            Err(_) if method == Method::GET && PROBE_PATHS.contains(&uri.path()) => Ok(()),
             Err(error) => Err(error.clone()),
         };
         let mut response = if let Err(error) = reservation {
@@ -335,7 +354,7 @@ impl HttpServer {
             response.headers_mut().insert(CLIENT_ADDRESS, connection.client_address.clone());
         }
         let response_bytes = response.body().size_hint().lower() as usize;
-        let lacks_memory = connection.memory.as_ref().is_ok_and(|memory| memory.begin_response(response_bytes));
+        let lacks_memory = connection.memory.as_ref().ok().is_none_or(|memory| memory.begin_response(response_bytes));
         // hyper closes a connection whose request body is unread. Without this header the client would reuse it.
         if lacks_memory || connection.has_unread_body.load(Ordering::Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

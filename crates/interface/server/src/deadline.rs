@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::Notify;
 
 use crate::connection_memory::ConnectionMemory;
 
@@ -24,6 +25,7 @@ pub(crate) fn compute_transfer_timeout(client_timeout: Duration, byte_count: usi
 /// What a connection waits for, and until when.
 #[derive(Clone, Copy)]
 enum Phase {
+    /// Unlike the others, it has its start.
     Idle(Instant),
     ReceivingHeaders(Instant),
     /// The handler has its own deadlines.
@@ -37,12 +39,25 @@ pub(crate) struct ConnectionDeadline {
     phase: Mutex<Phase>,
     /// The start of the latest response, and its bytes so far.
     response: Mutex<(Instant, usize)>,
+    eviction: Notify,
 }
 
 impl ConnectionDeadline {
     pub fn new(client_timeout: Duration) -> Self {
         let now = Instant::now();
-        Self { client_timeout, phase: Mutex::new(Phase::Idle(now + IDLE_TIMEOUT)), response: Mutex::new((now, 0)) }
+        // A new connection counts as idle only once its first request is overdue.
+        let phase = Mutex::new(Phase::Idle(now + client_timeout));
+        Self { client_timeout, phase, response: Mutex::new((now, 0)), eviction: Notify::new() }
+    }
+
+    /// Returns since when the connection has been waiting for a request.
+    pub fn get_idle_start(&self) -> Option<Instant> {
+        if let Phase::Idle(start) = *self.phase.lock() { Some(start) } else { None }
+    }
+
+    /// Ends [`Self::wait_until_expired`], unless a request arrives first.
+    pub fn expire_if_idle(&self) {
+        self.eviction.notify_one();
     }
 
     pub fn begin_request(&self) {
@@ -64,11 +79,13 @@ impl ConnectionDeadline {
 
     pub async fn wait_until_expired(&self) {
         loop {
-            tokio::time::sleep(CHECK_INTERVAL).await;
-            let phase = *self.phase.lock();
-            if let Phase::Idle(deadline) | Phase::ReceivingHeaders(deadline) | Phase::SendingResponse(deadline) = phase
-                && deadline < Instant::now()
-            {
+            let is_evicted = tokio::time::timeout(CHECK_INTERVAL, self.eviction.notified()).await.is_ok();
+            let is_expired = match *self.phase.lock() {
+                Phase::Idle(start) => is_evicted || start + IDLE_TIMEOUT < Instant::now(),
+                Phase::ReceivingHeaders(deadline) | Phase::SendingResponse(deadline) => deadline < Instant::now(),
+                Phase::Handling => false,
+            };
+            if is_expired {
                 return;
             }
         }
@@ -122,7 +139,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ObservedStream<'_, S> {
         ready!(Pin::new(&mut *self.stream).poll_flush(context))?;
         let mut phase = self.deadline.phase.lock();
         if let Phase::SendingResponse(_) = *phase {
-            *phase = Phase::Idle(Instant::now() + IDLE_TIMEOUT);
+            *phase = Phase::Idle(Instant::now());
         }
         Poll::Ready(Ok(()))
     }

@@ -20,6 +20,7 @@ mod connection_memory;
 mod deadline;
 mod delivery;
 mod extract;
+mod idle_connections;
 mod monitoring;
 mod refusals;
 mod request_log;

@@ -310,3 +310,11 @@ proptest! {
         prop_assert_eq!(classify_document(&selection, "", &text, json!({})), Verdict::Undecided);
     }
 }
+
+#[test]
+fn a_name_that_is_broken_inside_angle_brackets_before_a_quoted_line_makes_a_document_undecided() {
+    for text in ["wrote to <Herr M=C3=\n> =BCller>", "wrote to <Herr M=C3=BC=\r\n>> ller> today"] {
+        let verdict = classify_document(&parse_selection("Müller").unwrap(), "1", text, json!({}));
+        assert_eq!(verdict, Verdict::Undecided, "{text}");
+    }
+}

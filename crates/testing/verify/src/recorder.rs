@@ -213,7 +213,7 @@ impl Recorder {
         target.extend(operation.if_version.map(|version| format!("&if_version={version}")));
         match &operation.change {
             Change::Put(content) => Request::new(Method::PUT, target, json::encode_content(content)),
-            Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_) => {
+            Change::Versioned { .. } | Change::VersionedOrEqual { .. } | Change::Copied { .. } | Change::Guarded(_) => {
                 unreachable!("a history has only puts, patches and deletes")
             }
             Change::Patch(_) | Change::Edit(_) => {

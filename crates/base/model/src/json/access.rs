@@ -82,7 +82,7 @@ pub struct KeyJson {
     pub hidden_fields: Vec<String>,
     /// The Unix time, in seconds, from which the key is refused.
     pub expires_at: Option<u64>,
-    /// Why the key gets a 403 until it is confirmed: `forced_recovery` or `ambiguous_filter`. Absent if it works.
+    /// Why the key gets a 403 until it is confirmed: `forced_recovery`, `ambiguous_filter` or `inexact_hidden_field`. Absent if it works.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unconfirmed: Vec<UnconfirmedCause>,
 }

@@ -91,7 +91,7 @@ pub struct SearchRequestJson<'a> {
     /// The typing errors that a word may have: 0 (the default), 1, 2 or `"auto"`.
     #[serde(skip_serializing_if = "Option::is_none")]
     fuzziness: Option<serde_json::Value>,
-    /// Weights of named text fields, which replace those of the collection.
+    /// Weights of named text fields, which override the collection's weights of those fields.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<BTreeMap<String, f64>>)]
     field_weights: Option<FieldWeights>,

@@ -50,6 +50,9 @@ pub struct BulkLineJson<'a> {
     /// A put or a delete applies only if this is above the document's external version.
     #[serde(skip_serializing_if = "Option::is_none")]
     external_version: Option<u64>,
+    /// Whether the write also applies if `external_version` equals the document's; by default false.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    allow_equal_version: Option<bool>,
     /// Makes a put or a delete the copy of this version in another collection, which cannot undo the copy of a later one.
     #[serde(skip_serializing_if = "Option::is_none")]
     source_version: Option<u64>,
@@ -169,6 +172,7 @@ pub fn encode_file_line(operation: &Operation, encoding: VectorEncoding, body: &
         tenant,
         if_version,
         external_version,
+        allow_equal_version: change.allows_equal_version().then_some(true),
         source_version: if let Change::Copied { source_version, .. } = change.get_unguarded() {
             Some(*source_version)
         } else {
@@ -203,6 +207,7 @@ fn decode_line(line: &[u8], needs_guard: bool) -> Result<Operation> {
         tenant,
         if_version,
         external_version,
+        allow_equal_version,
         source_version,
         text,
         vector,
@@ -232,7 +237,8 @@ fn decode_line(line: &[u8], needs_guard: bool) -> Result<Operation> {
             return Err(Error::invalid_request("`op` is \"delete\", which takes no `text`, `vector` or `metadata`"));
         }
     };
-    let change = change.with_external_version(external_version)?.with_source_version(source_version)?;
+    let change = change.with_external_version(external_version, allow_equal_version.unwrap_or(false))?;
+    let change = change.with_source_version(source_version)?;
     Ok(Operation { key: DocumentKey::new(parse_tenant(tenant)?, id), change, if_version })
 }
 

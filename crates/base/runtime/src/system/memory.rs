@@ -1,5 +1,7 @@
 //! The memory that the operating system grants this process.
 
+use std::path::Path;
+
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// What the rest of a process can allocate between two calls of [`read_spare_memory`], however small its limit is.
@@ -12,7 +14,18 @@ pub(super) fn read_physical_limit() -> Option<u64> {
     let processes = ProcessesToUpdate::Some(&[process_id]);
     let _ = system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
     let cgroup_limits = system.process(process_id).and_then(|process| process.cgroup_limits());
-    Some(cgroup_limits.map_or(system.total_memory(), |limits| limits.total_memory)).filter(|&byte_count| byte_count > 0)
+    let total_bytes = cgroup_limits.map_or(system.total_memory(), |limits| limits.total_memory);
+    let membership = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let unified_bytes = read_unified_limit("/sys/fs/cgroup".as_ref(), &membership);
+    unified_bytes.into_iter().chain((total_bytes > 0).then_some(total_bytes)).min()
+}
+
+/// Returns the least limit of the cgroup v2 in `membership` and of its ancestors. `sysinfo` reads neither `memory.high`,
+/// above which the kernel throttles a process, nor the ancestors of a cgroup without the memory controller.
+fn read_unified_limit(root: &Path, membership: &str) -> Option<u64> {
+    let cgroup = Path::new(membership.lines().find_map(|line| line.strip_prefix("0::/"))?);
+    let paths = cgroup.ancestors().flat_map(|it| ["memory.max", "memory.high"].map(|name| root.join(it).join(name)));
+    paths.filter_map(|path| std::fs::read_to_string(path).ok()?.trim().parse().ok()).min()
 }
 
 /// Returns how much a cache that holds `used_bytes` may hold without taking the last sixteenth of the machine's memory,
@@ -32,4 +45,23 @@ pub fn read_spare_memory(used_bytes: u64, limit_bytes: u64) -> u64 {
 pub fn read_resident_bytes() -> Option<u64> {
     let page_count: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(page_count * rustix::param::page_size() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unified_limit_is_the_least_maximum_or_throttling_limit_of_any_ancestor() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(root.path().join("slice/service")).unwrap();
+        let set_limit = |path: &str, content: &str| {
+            std::fs::write(root.path().join(path), content).unwrap();
+            read_unified_limit(root.path(), "1:cpu:/other\n0::/slice/service\n")
+        };
+        assert_eq!(set_limit("slice/memory.high", "max\n"), None);
+        assert_eq!(set_limit("slice/memory.max", "3000\n"), Some(3000));
+        assert_eq!(set_limit("slice/service/memory.high", "2000\n"), Some(2000));
+        assert_eq!(set_limit("memory.high", "1000\n"), Some(1000));
+    }
 }

@@ -48,7 +48,7 @@ impl MemoryPlan {
         if let Some(byte_count) = getrlimit(Resource::As).current {
             return Err(MemoryLimitError::AddressSpace(byte_count >> 20));
         }
-        let limit_bytes = limit_bytes.or_else(read_physical_limit).unwrap_or(u64::MAX);
+        let limit_bytes = limit_bytes.into_iter().chain(read_physical_limit()).min().unwrap_or(u64::MAX);
         Self::fit_limits(limit_bytes, getrlimit(Resource::Data).current, core_count.unwrap_or_else(count_cores))
     }
 
@@ -80,6 +80,11 @@ mod tests {
         let count_cores = |limit_bytes| MemoryPlan::fit_limits(limit_bytes, None, 16).unwrap().lowered_core_count;
         assert_eq!([256 << 20, 1 << 30, 2 << 30].map(count_cores), [2, 8, 0].map(NonZero::new));
         assert_eq!(MemoryPlan::fit_limits(200 << 20, None, 1), Err(MemoryLimitError::Physical(200, 256)));
+    }
+
+    #[test]
+    fn limit_above_the_physical_memory_is_lowered() {
+        assert!(MemoryPlan::create(Some(1 << 60), Some(1)).unwrap().limit_bytes <= read_physical_limit().unwrap());
     }
 
     #[test]

@@ -134,6 +134,10 @@ impl Context<'_> {
                 entry.routes.settings.check_search(&request.selection)?;
                 let routes = &entry.routes;
                 let records = MetadataRecords { context: *self, routes, selection: &request.selection, pin_id };
+                let weighted =
+                    routes.settings.add_default_weights(&request.selection, member.catalog.get_cluster_version());
+                let weighted = weighted.map(|selection| DeletionRequest { selection: *selection, ..*request });
+                let request = weighted.as_ref().unwrap_or(request);
                 let deletion =
                     member.coordinator.delete_by_query(routes, request, progress, &records, deadline).await?;
                 // An attempt without a match has confirmed no page.

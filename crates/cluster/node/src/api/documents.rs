@@ -175,7 +175,8 @@ impl Node {
     /// Searches a collection.
     pub async fn search(&self, collection: &str, request: SearchRequest) -> Result<SearchResponse> {
         let context @ Context { member, deadline, .. } = self.begin_request(Access::Read, request.timeout).await?;
-        if request.may_have_text_conditions() && member.may_have_missed_version() {
+        let depends_on_version = request.may_have_text_conditions() || request.text_options.field_weights.is_some();
+        if depends_on_version && member.may_have_missed_version() {
             Box::pin(context.confirm_cluster_version()).await?;
         }
         context.wait_for_text_settings(&request).await?;
@@ -188,6 +189,8 @@ impl Node {
             let converted = entry.routes.settings.convert_search(request)?;
             let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;
+            let weighted = entry.routes.settings.add_default_weights(request, member.catalog.get_cluster_version());
+            let request = weighted.as_deref().unwrap_or(request);
             let response = member.coordinator.search(&entry.routes, request, deadline).await?;
             Ok(SearchResponse {
                 unchecked_shards: entry.routes.get_translator().list_unchecked_shards(request),

@@ -11,7 +11,7 @@ fn find_required_shards(request: &SearchRequest) -> Option<RequiredShards> {
     if request.matches_text() {
         return Some(RequiredShards::All);
     }
-    (request.has_vector_ranking() && request.text_options.field_weights.is_none()).then_some(RequiredShards::One)
+    request.has_vector_ranking().then_some(RequiredShards::One)
 }
 
 impl Context<'_> {

@@ -167,7 +167,7 @@ fn create_delete(id: &str) -> Operation {
 }
 
 fn set_external_version(operation: Operation, version: u64) -> Operation {
-    Operation { change: operation.change.with_external_version(Some(version)).unwrap(), ..operation }
+    Operation { change: operation.change.with_external_version(Some(version), false).unwrap(), ..operation }
 }
 
 #[test]

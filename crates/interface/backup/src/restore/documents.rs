@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use raftsearch_client::model::{Change, Document, Error, Operation, Token, VectorEncoding, WriteOptions, json};
+use raftsearch_client::model::{
+    Change, Document, DocumentKey, Error, ErrorCode, Operation, Token, VectorEncoding, WriteOptions, json,
+};
 use raftsearch_client::{Client, ClientError, Collection};
 
 use super::Restore;
@@ -28,6 +30,8 @@ pub struct RestoredCollection {
     pub document_count: u64,
     /// The documents of excluded tenants.
     pub excluded_count: u64,
+    /// The documents that were left out, because the collection has had a higher external version of them.
+    pub outdated_count: u64,
     /// The synonym entries in which the collection's analyzer finds no word.
     pub omitted_synonym_count: usize,
     /// The aliases that name another collection now, or that the API key may not manage.
@@ -36,10 +40,12 @@ pub struct RestoredCollection {
 }
 
 /// Writes the documents, the synonyms and the deleted documents' external versions of the plan's `collection`, through `name`.
+/// If `is_ordered`, no document replaces one with a higher external version.
 pub(super) async fn write_collection(
     restore: &Restore<'_>,
     collection: &str,
     name: &str,
+    is_ordered: bool,
 ) -> Result<RestoredCollection> {
     let Restore { client, repository, options, plan, progress } = *restore;
     let backup = &plan.collections[collection];
@@ -48,6 +54,7 @@ pub(super) async fn write_collection(
     let (filter, tenant) = (&plan.filter, plan.filter.tenant.as_deref());
     let versions_result = restore_deleted_versions(client, name, repository, backup, filter).await;
     let (excluded_count, refused_count, first_refusal) = (AtomicU64::new(0), AtomicU64::new(0), OnceLock::new());
+    let outdated_count = AtomicU64::new(0);
     let session = client.open_collection(name).allow_dot_segments().start_session();
     let write = async |mut documents: Vec<Document>| {
         let excluded = filter.excluded_tenants.select_tenants(documents.iter().map(|document| &document.key.tenant));
@@ -56,9 +63,13 @@ pub(super) async fn write_collection(
         if options.may_merge {
             tenants.borrow_mut().extend(documents.iter().map(|document| document.key.tenant.clone()));
         }
-        for refusal in write_documents(&session, documents, progress).await? {
-            refused_count.fetch_add(1, Ordering::Relaxed);
-            first_refusal.get_or_init(|| refusal);
+        for (key, error) in write_documents(&session, documents, is_ordered, progress).await? {
+            if error.code == ErrorCode::VersionConflict && is_ordered {
+                outdated_count.fetch_add(1, Ordering::Relaxed);
+            } else {
+                refused_count.fetch_add(1, Ordering::Relaxed);
+                first_refusal.get_or_init(|| format!("id {:?} of tenant {:?}: {error}", key.id, key.tenant));
+            }
         }
         Ok(())
     };
@@ -75,10 +86,11 @@ pub(super) async fn write_collection(
     }
     let omitted_synonym_count = synonyms_result.context("the documents are complete, but not the synonyms")?;
     versions_result.context("the documents are complete, but not the external versions of deleted ones")?;
-    let excluded_count = excluded_count.into_inner();
+    let (excluded_count, outdated_count) = (excluded_count.into_inner(), outdated_count.into_inner());
     Ok(RestoredCollection {
-        document_count: read_count - excluded_count,
+        document_count: read_count - excluded_count - outdated_count,
         excluded_count,
+        outdated_count,
         omitted_synonym_count,
         omitted_aliases: Vec::new(),
         tokens: session.get_tokens(),
@@ -97,20 +109,23 @@ pub(super) async fn confirm_writes(client: &Client, name: &str, restored: &Resto
     Ok(())
 }
 
-/// Returns a description of each document that the cluster refuses for good. Adds the others' tokens to `session`.
+/// Returns the key and the error of each document that the cluster refuses for good. Adds the others' tokens to `session`.
 async fn write_documents(
     session: &Collection,
     documents: Vec<Document>,
+    is_ordered: bool,
     progress: Progress<'_>,
-) -> Result<Vec<String>> {
+) -> Result<Vec<(DocumentKey, Error)>> {
     let mut keys = Vec::from_iter(documents.iter().map(|document| document.key.clone())).into_iter();
     let (mut refusals, encoding) = (Vec::new(), session.get_vector_encoding());
-    for body in run_blocking(move || Ok(encode_bulk_bodies(documents, encoding))).await?.into_iter().map(Bytes::from) {
+    for body in
+        run_blocking(move || encode_bulk_bodies(documents, is_ordered, encoding)).await?.into_iter().map(Bytes::from)
+    {
         let options = WriteOptions { timeout: BULK_TIMEOUT, idempotency_key: Some(rand::random::<u128>().to_string()) };
         let outcomes = require_final_outcomes(session.write_bulk_lines(body, &options).await?)?;
         progress(outcomes.len() as u64);
         for (outcome, key) in outcomes.into_iter().zip(keys.by_ref()) {
-            refusals.extend(outcome.err().map(|error| format!("id {:?} of tenant {:?}: {error}", key.id, key.tenant)));
+            refusals.extend(outcome.err().map(|error| (key, error)));
         }
     }
     Ok(refusals)
@@ -121,20 +136,18 @@ fn require_final_outcomes<T>(outcomes: Vec<Result<T, Error>>) -> Result<Vec<Resu
     errors.map(ClientError::Api).find(ClientError::is_transient).map_or(Ok(outcomes), Err)
 }
 
-fn encode_bulk_bodies(documents: Vec<Document>, encoding: VectorEncoding) -> Vec<Vec<u8>> {
+fn encode_bulk_bodies(documents: Vec<Document>, is_ordered: bool, encoding: VectorEncoding) -> Result<Vec<Vec<u8>>> {
     let mut bodies: Vec<Vec<u8>> = Vec::new();
     let mut line = Vec::new();
     for Document { key, content, .. } in documents {
         line.clear();
-        json::encode_bulk_line_as(
-            &Operation { key, change: Change::Put(content), if_version: None },
-            encoding,
-            &mut line,
-        );
+        let version = if is_ordered { content.metadata.find_external_version()? } else { None };
+        let change = Change::Put(content).with_external_version(version, version.is_some())?;
+        json::encode_bulk_line_as(&Operation { key, change, if_version: None }, encoding, &mut line);
         match bodies.last_mut().filter(|body| body.len() + line.len() <= BULK_BYTES) {
             Some(body) => body.extend_from_slice(&line),
             None => bodies.push(line.clone()),
         }
     }
-    bodies
+    Ok(bodies)
 }

@@ -8,7 +8,7 @@ mod documents;
 mod plan;
 mod version_3;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -48,6 +48,8 @@ pub struct RestoreOptions {
     pub replicas: Option<u32>,
     /// Whether a collection may exist. Its documents that the backup also has are replaced, and its others stay.
     pub may_merge: bool,
+    /// Whether a merge also replaces the documents that have had a higher external version than the backup's.
+    pub ignores_external_versions: bool,
     /// The shards of the backup that are read at once.
     pub concurrency: usize,
 }
@@ -134,10 +136,9 @@ impl Restore<'_> {
         loop {
             // The new id makes the cluster refuse the writes and the publication of every earlier attempt.
             let id = format!("{:016x}", rand::random::<u64>());
-            let mut request = RestoreRequest {
-                replaces,
-                ..self.plan.create_request(self.client, self.repository, self.options).await?
-            };
+            let (request, existing_names) =
+                self.plan.create_request(self.client, self.repository, self.options).await?;
+            let mut request = RestoreRequest { replaces, ..request };
             let jobs = if attempt_count > 0 { list_jobs(self.client).await? } else { Vec::new() };
             if let Some(job) = jobs.iter().find(|job| Some(&job.id) == request.replaces.as_ref()) {
                 // An operator may have dropped or accepted a collection during the last attempt.
@@ -145,7 +146,7 @@ impl Restore<'_> {
             }
             self.client.begin_restore(&id, &request).await?;
             (replaces, attempt_count) = (Some(id.clone()), attempt_count + 1);
-            match self.run_job(&id, &request).await {
+            match self.run_job(&id, &request, &existing_names).await {
                 Err(error) if may_have_lost_writes(&error) && attempt_count < MAX_ATTEMPTS => {}
                 result => return result.context("the restore has not finished; repeat the command"),
             }
@@ -153,9 +154,9 @@ impl Restore<'_> {
         }
     }
 
-    async fn run_job(&self, id: &str, request: &RestoreRequest) -> Result<Outcomes> {
+    async fn run_job(&self, id: &str, request: &RestoreRequest, existing_names: &BTreeSet<String>) -> Result<Outcomes> {
         let get_write_name = &|name: &str| format_write_name(name, id);
-        let mut outcomes = self.write_collections(request, get_write_name).await?;
+        let mut outcomes = self.write_collections(request, existing_names, get_write_name).await?;
         loop {
             let names = list_complete_names(&outcomes);
             if names.is_empty() {
@@ -177,11 +178,14 @@ impl Restore<'_> {
     async fn write_collections(
         &self,
         request: &RestoreRequest,
+        existing_names: &BTreeSet<String>,
         get_write_name: &impl Fn(&str) -> String,
     ) -> Result<Outcomes> {
         let mut outcomes = Outcomes::new();
         for name in request.collections.keys() {
-            outcomes.insert(name.clone(), write_collection(self, name, &get_write_name(name)).await);
+            // A new collection must get every document, even one whose version a write without one has lowered.
+            let is_ordered = !self.options.ignores_external_versions && existing_names.contains(name);
+            outcomes.insert(name.clone(), write_collection(self, name, &get_write_name(name), is_ordered).await);
         }
         self.confirm_collections(&mut outcomes, get_write_name).await.map(|()| outcomes)
     }

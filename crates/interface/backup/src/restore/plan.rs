@@ -1,7 +1,7 @@
 //! Selects the backup and the collections of a restore, and describes its job to the cluster.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Client;
@@ -93,23 +93,24 @@ impl Plan {
         Ok(Self { backup_id, collections, dropped_names, filter, unfinished_job_id: job.map(|job| job.id.clone()) })
     }
 
-    /// Returns the request that begins a job. Fails if a collection exists that `options` may not write to.
+    /// Returns the request that begins a job, and the names of its collections that exist. Fails if a collection exists that `options` may not write to.
     pub async fn create_request(
         &self,
         client: &Client,
         repository: &Repository,
         options: &RestoreOptions,
-    ) -> Result<RestoreRequest> {
+    ) -> Result<(RestoreRequest, BTreeSet<String>)> {
         let node_count = match client.get_nodes().await {
             Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => u32::MAX,
             result => result?.len() as u32,
         };
         let may_set_aliases = list_aliases(client).await?.is_some();
         let is_partial = options.tenant.is_some() || !options.excluded_tenants.is_empty();
-        let mut collections = BTreeMap::new();
+        let (mut collections, mut existing_names) = (BTreeMap::new(), BTreeSet::new());
         for (name, backup) in &self.collections {
             let existing = find_collection(client, name).await?;
             if let Some(existing) = &existing {
+                existing_names.insert(name.clone());
                 let result = check_merge(&existing.settings, &backup.settings, options);
                 result.with_context(|| format!("cannot restore collection \"{name}\""))?;
             }
@@ -136,7 +137,8 @@ impl Plan {
             collections.insert(name.clone(), target);
         }
         let (backup, selection) = (self.backup_id.clone(), options.create_selection());
-        Ok(RestoreRequest { backup, selection, collections, may_merge: options.may_merge, replaces: None })
+        let request = RestoreRequest { backup, selection, collections, may_merge: options.may_merge, replaces: None };
+        Ok((request, existing_names))
     }
 
     /// Reads all of `backup`, and counts the documents that the restore writes.

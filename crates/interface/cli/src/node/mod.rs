@@ -54,7 +54,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     logging::initialize_logging(arguments.log_format);
     if arguments.memory_limit.is_some_and(|requested_bytes| requested_bytes > limit_bytes) {
         tracing::warn!(
-            "the limit of the data segment (`ulimit -d`) lowers --memory-limit to {} MiB",
+            "the memory of the machine, the cgroup or the data segment (`ulimit -d`) lowers --memory-limit to {} MiB",
             limit_bytes >> 20
         );
     }

@@ -164,7 +164,7 @@ fn the_client_sends_edits_and_external_versions() {
         let (key, options) = (DocumentKey::new("", "1"), Default::default());
         let create_operation = |change| Operation { key: key.clone(), change, if_version: None };
         let content = Content { vector: Some(vec![1.0, 0.0].into()), ..Content::default() };
-        let put = create_operation(Change::Put(content).with_external_version(Some(u64::MAX)).unwrap());
+        let put = create_operation(Change::Put(content).with_external_version(Some(u64::MAX), false).unwrap());
         collection.write(&put, &options).await.unwrap();
         let edit = Edit {
             appended_text: Some(Text::Plain("a".into())),
@@ -174,7 +174,7 @@ fn the_client_sends_edits_and_external_versions() {
         };
         collection.edit(key.clone(), edit.clone()).await.unwrap();
         let removal = Edit { removed_values: model_json::decode_metadata(r#"{"tags": "x"}"#).unwrap(), ..edit };
-        let stale_delete = create_operation(Change::Delete.with_external_version(Some(1)).unwrap());
+        let stale_delete = create_operation(Change::Delete.with_external_version(Some(1), false).unwrap());
         let lines = [create_operation(Change::Edit(Box::new(removal))), put, stale_delete.clone()];
         let results = collection.write_bulk(&lines, &options).await.unwrap();
         let codes: Vec<_> = results.into_iter().map(|result| result.err().map(|error| error.code)).collect();

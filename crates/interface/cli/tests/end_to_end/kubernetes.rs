@@ -43,6 +43,7 @@ fn pods_found_a_cluster_behind_their_probes_and_a_further_pod_joins() {
             ("RAFTSEARCH_CREDENTIALS", format!("{path}/credentials/node")),
             ("RAFTSEARCH_HTTP_ADDR", get_address(pod)),
             ("RAFTSEARCH_PEER_ADDR", get_address(POD_COUNT + pod)),
+            ("ZONE", ["a", "b", "c", ""][usize::from(pod)].into()),
             ("RAFTSEARCH_CORES", "2".into()),
             ("RUST_LOG", "error".into()),
         ]);
@@ -58,6 +59,12 @@ fn pods_found_a_cluster_behind_their_probes_and_a_further_pod_joins() {
     assert_eq!(read_manifest("podManagementPolicy: ", "\n"), "Parallel", "no founder is ready before the last starts");
     pods.extend([2, 3].map(start_pod));
     (0..POD_COUNT).for_each(wait_until_ready);
+    let url = format!("--url=https://{}", get_address(3));
+    let ca_file = format!("--ca-file={path}/credentials/node/ca.pem");
+    let key_file = format!("--api-key-file={path}/credentials/node/admin-key");
+    let status = wait_for("the status", || run_command(&["status", &url, &ca_file, &key_file]).ok());
+    let has_row = |node, zone| status.lines().any(|line| line.split_whitespace().take(2).eq([node, zone]));
+    assert!(has_row("1", "a") && has_row("3", "c"), "{status}");
     for pod in (0..POD_COUNT).rev() {
         pods[usize::from(pod)].terminate();
         pods[usize::from(pod)] = start_pod(pod);

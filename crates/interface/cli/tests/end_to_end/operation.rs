@@ -69,20 +69,39 @@ fn slow_clients_are_disconnected_and_idle_ones_are_not() {
     assert_eq!(read_to_string(idle).unwrap().matches("200 OK").count(), 2);
 }
 
-#[test]
-fn connections_past_the_limit_are_refused_with_retry_after() {
-    let cluster = TestCluster::start_with(1, |config| config.node_arguments = vec!["--max-connections=3".into()]);
+/// Starts a node with a limit of three connections, and opens three that it has answered once.
+fn fill_connection_limit(request: &str) -> (TestCluster, [TcpStream; 3]) {
+    let arguments = ["--max-connections=3", "--client-timeout=600"].map(Into::into);
+    let cluster = TestCluster::start_with(1, |config| config.node_arguments = arguments.into());
     let open_served_connection = || {
-        let (mut stream, mut status_line) = (open_connection(&cluster, "GET /health HTTP/1.1\r\n\r\n"), [0; 12]);
+        let (mut stream, mut status_line) = (open_connection(&cluster, request), [0; 12]);
         stream.read_exact(&mut status_line).unwrap();
-        status_line.ends_with(b"200").then_some(stream)
+        (!status_line.ends_with(b"429")).then_some(stream)
     };
     let connections = [(); 3].map(|()| wait_for("a free connection", open_served_connection));
-    let refusal = cluster.connect(1).get("/health");
+    (cluster, connections)
+}
+
+#[test]
+fn connections_past_the_limit_are_refused_with_retry_after_except_for_probes() {
+    // The node answers with 100 Continue, and then waits for the body.
+    let request = "PUT /v1/collections/c HTTP/1.1\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n";
+    let (cluster, connections) = fill_connection_limit(request);
+    let refusal = cluster.connect(1).get("/v1/collections");
     assert_eq!(refusal.headers["retry-after"], "1");
     refusal.expect_error(429, "overloaded");
+    for path in ["/health", "/ready", "/metrics"] {
+        assert_eq!(cluster.connect(1).get(path).status, 200, "{path}");
+    }
     drop(connections);
-    wait_for_success(|| cluster.connect(1).get("/health"));
+    wait_for_success(|| cluster.connect(1).get("/v1/collections"));
+}
+
+#[test]
+fn idle_connection_is_closed_for_a_new_one_at_the_limit() {
+    let (cluster, [oldest, _second, _third]) = fill_connection_limit("GET /v1/collections HTTP/1.1\r\n\r\n");
+    wait_for_success(|| cluster.connect(1).get("/v1/collections"));
+    assert!(read_to_string(oldest).unwrap().ends_with(r#"{"collections":[]}"#));
 }
 
 #[cfg(target_os = "linux")]

@@ -66,6 +66,8 @@ struct WriteQuery {
     if_version: Option<String>,
     /// A put or a delete applies only if this is above the document's external version, also for 7 days after its deletion. A patch refuses it.
     external_version: Option<u64>,
+    /// Whether the write also applies if `external_version` equals the document's; by default false.
+    allow_equal_version: Option<bool>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -90,6 +92,7 @@ pub(super) struct WriteTarget {
     key: DocumentKey,
     if_version: Option<ExpectedVersion>,
     external_version: Option<u64>,
+    allows_equal_version: bool,
     options: WriteOptions,
     client: ClientKind,
 }
@@ -159,7 +162,9 @@ impl WriteTarget {
         let options = parse_write_options(query.timeout_ms, headers)?;
         let if_version = query.if_version.as_deref().map(str::parse).transpose()?;
         let client = ClientKind::from_headers(headers);
-        Ok(Self { collection, key, if_version, external_version: query.external_version, options, client })
+        let (external_version, allows_equal_version) =
+            (query.external_version, query.allow_equal_version.unwrap_or(false));
+        Ok(Self { collection, key, if_version, external_version, allows_equal_version, options, client })
     }
 
     async fn write_content(self, state: &ServerState, mut body: RequestBody, decode: ChangeDecoder) -> ApiResult {
@@ -170,7 +175,7 @@ impl WriteTarget {
     }
 
     async fn write(self, state: &ServerState, change: Change) -> ApiResult {
-        let change = change.with_external_version(self.external_version)?;
+        let change = change.with_external_version(self.external_version, self.allows_equal_version)?;
         let operation = Operation { key: self.key, change, if_version: self.if_version };
         state.suspension.check_write()?;
         check_dot_segments(&operation)?;

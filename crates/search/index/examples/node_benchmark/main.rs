@@ -119,7 +119,11 @@ impl Shard {
                 Change::Put(content) => self.index.put(&key, content, self.log_index),
                 Change::Patch(patch) => self.index.patch_metadata(&key, &patch.metadata, self.log_index),
                 Change::Delete => self.index.delete(&key),
-                Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_) => {
+                Change::Edit(_)
+                | Change::Versioned { .. }
+                | Change::VersionedOrEqual { .. }
+                | Change::Copied { .. }
+                | Change::Guarded(_) => {
                     unreachable!("the generator has no such change")
                 }
             }?;

@@ -367,7 +367,9 @@ impl State {
             }
         }
         let needed_bytes: u64 = self.snapshots.iter().map(Snapshot::get_byte_count).sum();
-        if self.obsolete_bytes >= self.options.large_build_bytes.max(needed_bytes / 16) {
+        // A small shard may never write enough for another checkpoint after deletions have shrunk it.
+        let has_shrunk = self.obsolete_bytes >= (2 * needed_bytes).max(self.options.large_build_bytes / 64);
+        if has_shrunk || self.obsolete_bytes >= self.options.large_build_bytes.max(needed_bytes / 16) {
             self.checkpoint_request.store(true, Ordering::Relaxed);
         }
     }

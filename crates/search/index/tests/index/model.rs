@@ -40,7 +40,11 @@ impl Model {
                 true
             }),
             Change::Delete => self.documents.remove(key).is_some(),
-            Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_) => {
+            Change::Edit(_)
+            | Change::Versioned { .. }
+            | Change::VersionedOrEqual { .. }
+            | Change::Copied { .. }
+            | Change::Guarded(_) => {
                 unreachable!("the generator has no such change")
             }
         };

@@ -42,7 +42,11 @@ pub fn apply_entry(index: &mut Index, log_index: LogIndex, entry: &Entry) -> Vec
                 Change::Put(content) => index.put(key, content.clone(), log_index),
                 Change::Patch(content) => index.patch_metadata(key, &content.metadata, log_index),
                 Change::Delete => index.delete(key),
-                Change::Edit(_) | Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_) => {
+                Change::Edit(_)
+                | Change::Versioned { .. }
+                | Change::VersionedOrEqual { .. }
+                | Change::Copied { .. }
+                | Change::Guarded(_) => {
                     unreachable!("the generator has no such change")
                 }
             }

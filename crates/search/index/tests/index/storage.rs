@@ -112,6 +112,25 @@ fn state_file_fits_the_free_space_or_is_refused_before_it_is_written() {
 }
 
 #[test]
+fn small_shard_that_deletions_have_shrunk_calls_for_a_checkpoint() {
+    let mut subject = Subject::with_options(0, &IndexOptions { large_build_bytes: 1 << 20, ..IndexOptions::default() });
+    let request = subject.replica.index.get_checkpoint_request();
+    let mut apply_and_compact = |rows: std::ops::Range<u32>, create_change: fn(u32) -> Change| {
+        let changes = rows.map(|row| (DocumentKey::new(TENANTS[0], row.to_string()), create_change(row)));
+        subject.apply_entry(&Entry::Write(changes.collect()));
+        subject.apply_entry(&Entry::Compact);
+        subject.replica.finish_builds();
+        let is_requested = request.swap(false, Ordering::Relaxed);
+        subject.replica.write_checkpoint();
+        is_requested
+    };
+    let create_put = |row| Change::Put(Content { text: Some(Text::Plain(format!("word{row}"))), ..Content::default() });
+    apply_and_compact(0..2000, create_put);
+    assert!(!apply_and_compact(0..100, |_| Change::Delete));
+    assert!(apply_and_compact(100..1980, |_| Change::Delete));
+}
+
+#[test]
 fn large_merge_waits_for_space_and_then_calls_for_a_checkpoint() {
     let options = IndexOptions { max_memtable_rows: 16, large_build_bytes: 1 << 10, ..IndexOptions::default() };
     let mut subject = Subject::with_options(9, &options);

@@ -41,9 +41,10 @@ type Charset = &'static Encoding;
 /// A decoder of escapes, and how often its encoding may be nested.
 type Decoder = (fn(&str, Charset) -> Option<String>, usize);
 /// From the outside in, as in a log of a forwarded e-mail with a link that has JSON.
-const DECODERS: [Decoder; 5] = [
+const DECODERS: [Decoder; 6] = [
     (decode_backslashes, 2),
     (decode_mail, 2),
+    (decode_reply_in_brackets, 1),
     (decode_headers, 1),
     (decode_percent, MAX_PERCENT_DEPTH),
     (decode_unicode_escapes, 1),
@@ -307,6 +308,18 @@ fn decode_headers(text: &str, charset: Charset) -> Option<String> {
 
 /// Decodes quoted-printable, whose `=` at the end of a line joins it to the next, and the encoded words of headers.
 fn decode_mail(text: &str, charset: Charset) -> Option<String> {
+    decode_quoted_printable(text, charset, ends_in_tag)
+}
+
+/// Like [`decode_mail`], if a `>` that it takes for the end of a tag may instead quote a line that continues `<a name>`.
+fn decode_reply_in_brackets(text: &str, charset: Charset) -> Option<String> {
+    let mut breaks = text.match_indices("\n>").map(|(offset, _)| text[..offset].trim_end_matches(['\r', '\n']));
+    let is_ambiguous = breaks.any(|before| before.ends_with('=') && ends_in_tag(before.as_bytes()));
+    is_ambiguous.then(|| decode_quoted_printable(text, charset, |_| false))?
+}
+
+/// `ends_in_tag` gets the text before a soft line break, and decides whether a `>` after that break stays.
+fn decode_quoted_printable(text: &str, charset: Charset, ends_in_tag: fn(&[u8]) -> bool) -> Option<String> {
     replace_escapes(text, charset, '=', |rest, bytes| match rest.as_bytes().first()? {
         b'\r' | b'\n' => {
             let line = rest.trim_start_matches(['\r', '\n']);

@@ -21,7 +21,10 @@ pub(super) fn apply_operation(state: &mut State, operation: &Operation, version:
         (Some(expected), Some(document)) => expected.matches(document.version),
     };
     let (content, effect) = match (&operation.change, &state) {
-        (Change::Versioned { .. } | Change::Copied { .. } | Change::Guarded(_), _) => {
+        (
+            Change::Versioned { .. } | Change::VersionedOrEqual { .. } | Change::Copied { .. } | Change::Guarded(_),
+            _,
+        ) => {
             unreachable!("a history has only puts, patches and deletes")
         }
         (Change::Patch(_) | Change::Edit(_), None) => return Err(ErrorCode::NotFound),

@@ -76,7 +76,7 @@ fn retained_deletions_move_to_files_and_external_versions_refused_past_their_mem
         assert_eq!(write_lines(&member, vec![create_put(0, "open"), create_delete(0)], None).await, Ok(()));
         harness.sleep_millis(61 * 60_000).await;
         assert_eq!(write_lines(&member, vec![create_deletion(0)], None).await, Err(ErrorCode::Overloaded));
-        let change = create_put(1, "open").change.with_external_version(Some(1)).unwrap();
+        let change = create_put(1, "open").change.with_external_version(Some(1), false).unwrap();
         let late_put = Operation { change, ..create_delete(1) };
         assert_eq!(write_lines(&member, vec![late_put], None).await, Err(ErrorCode::VersionConflict));
     });
