@@ -77,7 +77,7 @@ def test_equal_external_version_needs_cluster_version_6():
     ("content", "options", "path"),
     [
         ('{"id": 1, "text": "a", "embedding": [0.5, 1]}', [], "embedding"),
-        ('id,text,Text Vector\n1,a,"[0.5, 1]"', [], "Text Vector"),
+        ('id,text,Text Vector\n1,a,"[0.5, 1]"', [], "text_vector"),
         ('{"id": 1, "text": "a", "_source": {"emb": [0.5, 1]}}', ["--metadata-column=_source"], "_source.emb"),
     ],
 )

@@ -36,4 +36,4 @@ Now Latin-1 replaces only invalid bytes, a body is decoded from its first digit 
 Such HTML has up to twice as many forms. The CPU time was not measured. A short word without a capital or a digit after its first letter counts only if it decodes to ASCII.
 
 **What the last tester found.** A quoted reply inside HTML, as in `&gt; M=C3=` and `&gt; =BCller`, was still missed. `a_name_in_an_encoded_reply_that_is_quoted_in_html_makes_a_document_undecided` failed before its fix.
-A name that is broken inside `<…>` at the end of an unquoted line, before a quoted one, is now missed. Deletions take 1.3 to 2 times the CPU time that they took before the short names and pasted e-mails were added.
+A name that is broken inside `<…>` at the end of an unquoted line, before a quoted one, was then missed, until [a further decoder](requests-expose-private-data.md). Deletions take 1.3 to 2 times the CPU time that they took before the short names and pasted e-mails were added.
