@@ -67,10 +67,9 @@ impl Search<'_> {
                         && candidates.iter().filter(|found| has_term(found, term)).count()
                             == get_frequency(&part.candidates.statistics, term)
                 };
-                part.query
-                    .keyword
-                    .as_ref()
-                    .is_none_or(|query| candidates.len() < query.limit && !part.query.collapses_keyword_ranking())
+                let limit = part.query.compute_keyword_limit(&part.candidates.statistics);
+                part.query.keyword.is_none()
+                    || (candidates.len() < limit && !part.query.collapses_keyword_ranking())
                     || step_rare_terms.iter().all(has_all_documents)
             };
             let matches = collect_matches(parts, parts, &bm25, &step_identifiers, &step_rare_terms);

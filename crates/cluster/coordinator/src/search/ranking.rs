@@ -1,5 +1,8 @@
 //! Merges the parts' candidates into cluster-wide rankings, and proves them exact.
 
+#[cfg(test)]
+mod tests;
+
 use std::cmp::Ordering;
 
 use raftsearch_index::{Bm25, Candidate, KeywordCandidate, Statistics};
@@ -145,8 +148,8 @@ fn is_vector_exact(part: &Part, last_hit: Option<&Ranked>) -> bool {
 
 /// Whether no document that the part left out belongs in the window.
 ///
-/// Such a document scored at most the part's cutoff under the provisional statistics. The cluster-wide statistics
-/// raise the score of a term that it may contain by at most the ratio of the two IDFs, times the ratio of the average lengths if it exceeds 1.
+/// Such a document scored at most the part's cutoff under the provisional statistics, which bounds its score under the
+/// cluster-wide ones.
 fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit: Option<&Ranked>) -> bool {
     if part.query.sorts_by_keyword_score() {
         return get_provisional_statistics(part) == statistics;
@@ -155,8 +158,8 @@ fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit:
         return false;
     }
     let candidates = &part.candidates.keyword;
-    let cutoff = part.query.keyword.as_ref().and_then(|query| candidates.get(query.limit.wrapping_sub(1)));
-    let Some(KeywordCandidate { candidate: cutoff, .. }) = cutoff else {
+    let limit = part.query.compute_keyword_limit(&part.candidates.statistics);
+    let Some(KeywordCandidate { candidate: cutoff, .. }) = candidates.get(limit.wrapping_sub(1)) else {
         return true;
     };
     let provisional_statistics = get_provisional_statistics(part);
@@ -174,10 +177,9 @@ fn is_keyword_exact(part: &Part, statistics: &Statistics, bm25: &Bm25, last_hit:
         }
         _ => 0,
     };
-    let idf_ratio = local_frequencies
+    let omitted_terms = local_frequencies
         .filter(|&(term, &frequency)| frequency > candidates.len() as u64 || frequency > count_candidates(term) as u64)
-        .map(|(term, _)| bm25.get_idf(term) / provisional.get_idf(term))
-        .fold(0.0, f64::max);
-    let length_ratio = (bm25.get_average_length() / provisional.get_average_length()).max(1.0);
-    last_hit.is_some_and(|last_hit| cutoff.score * idf_ratio * length_ratio * BOUND_MARGIN < last_hit.score)
+        .map(|(term, _)| term);
+    let bound = bm25.bound_score(&provisional, cutoff.score, omitted_terms, part.query.options.is_some());
+    last_hit.is_some_and(|last_hit| bound * BOUND_MARGIN < last_hit.score)
 }

@@ -57,6 +57,29 @@ impl Bm25 {
         score
     }
 
+    /// Returns an upper bound of the score of a document that has only `terms`, and at most `provisional_score` under
+    /// `provisional`. With `is_boosted`, both scores include the same unknown factor.
+    ///
+    /// A term's score changes by the ratio of its IDFs, and by at most the ratio of the average lengths. Without a boost
+    /// it is at most its IDF, so the worst document gets as much as it can from each term, by descending IDF ratio.
+    pub fn bound_score(
+        &self,
+        provisional: &Self,
+        provisional_score: f64,
+        terms: impl Iterator<Item = usize>,
+        is_boosted: bool,
+    ) -> f64 {
+        let mut ratios: SmallVec<[_; 8]> = terms.map(|term| (self.idfs[term] / provisional.idfs[term], term)).collect();
+        ratios.sort_unstable_by(|left, right| right.0.total_cmp(&left.0));
+        let (mut bound, mut remaining_score) = (0.0, provisional_score);
+        for (ratio, term) in ratios {
+            let term_score = if is_boosted { remaining_score } else { remaining_score.min(provisional.idfs[term]) };
+            bound += ratio * term_score;
+            remaining_score -= term_score;
+        }
+        bound * (self.average_length / provisional.average_length).max(1.0)
+    }
+
     /// Returns the inverse document frequency of the term at `term_index`, which is positive.
     pub fn get_idf(&self, term_index: usize) -> f64 {
         self.idfs[term_index]

@@ -15,6 +15,11 @@ const SHARE_DEVIATIONS: f64 = 3.5;
 /// The candidates beyond that, which cover the skew of a small share.
 const EXTRA_CANDIDATES: f64 = 2.0;
 
+/// Up to this local document frequency, an IDF differs so much between nodes that they return the whole keyword limit.
+const MAX_IMPRECISE_FREQUENCY: f64 = 16.0;
+/// With precise IDFs, a node returns this many keyword candidates per vector candidate.
+const MIN_KEYWORD_LIMIT_FACTOR: f64 = 1.5;
+
 /// Returns how many candidates a node that searches `share` of the shards returns for a ranking of `window` documents.
 /// The result may exceed `window`.
 pub fn compute_node_limit(window: usize, share: f64) -> usize {
@@ -54,6 +59,23 @@ impl Query {
         self.keyword.is_some() && self.vector.is_some() && !self.sorts_by_keyword_score()
     }
 
+    /// Returns the length of the keyword ranking of views that have `statistics`, or 0 if none is requested.
+    ///
+    /// The requested limit has a margin for the error of a node's IDFs, which falls with the square root of their
+    /// document frequencies. From version 6, a node that has a share of a hybrid search omits the unneeded margin. The
+    /// coordinator's proof repeats this computation, so its result must not change within a version.
+    pub fn compute_keyword_limit(&self, statistics: &Statistics) -> usize {
+        let Some(keyword) = &self.keyword else { return 0 };
+        let is_provisional = self.version >= FormatVersion::V6 && keyword.statistics.is_none() && self.options.is_none();
+        let Some(vector) = self.vector.as_ref().filter(|vector| is_provisional && vector.limit < vector.window) else {
+            return keyword.limit;
+        };
+        let min_frequency = statistics.document_frequencies.iter().filter(|&&frequency| frequency > 0).min();
+        let error = (MAX_IMPRECISE_FREQUENCY / *min_frequency.unwrap_or(&1) as f64).sqrt();
+        let min_limit = (MIN_KEYWORD_LIMIT_FACTOR * vector.limit as f64).min(keyword.limit as f64);
+        keyword.limit.min((min_limit + error * (keyword.limit as f64 - min_limit)).ceil() as usize)
+    }
+
     /// Iterates over the text conditions of the filter and of the boosts.
     pub fn iterate_text_conditions(&self) -> impl Iterator<Item = &TextCondition> {
         let boosts = self.options.iter().flat_map(|options| &options.boosts);
@@ -71,7 +93,7 @@ impl Query {
 pub struct KeywordQuery {
     /// Distinct analyzed terms, of which a document must contain at least one.
     pub terms: Vec<String>,
-    /// The most candidates to return.
+    /// The most candidates to return. See [`Query::compute_keyword_limit`].
     pub limit: usize,
     /// The statistics to score with, or `None` for those of the searched views.
     pub statistics: Option<Statistics>,
