@@ -32,8 +32,8 @@ pub enum MemoryUse {
     Builds,
     /// What each replica needs even when it is nearly empty.
     Replicas,
-    /// Quantized copies of the vectors of many segments, which only make searches faster.
-    VectorCopies,
+    /// The indexes of each tenant over many segments, which only make searches faster.
+    TenantIndexes,
     /// The buffers of client connections, and their small requests and responses.
     Connections,
     /// What shards remember of writes with an `Idempotency-Key`.
@@ -50,7 +50,7 @@ impl MemoryUse {
         Self::Entries,
         Self::Builds,
         Self::Replicas,
-        Self::VectorCopies,
+        Self::TenantIndexes,
         Self::Connections,
         Self::IdempotencyKeys,
     ];
@@ -65,7 +65,7 @@ impl MemoryUse {
             "entries",
             "builds",
             "replicas",
-            "vector_copies",
+            "tenant_indexes",
             "connections",
             "idempotency_keys",
         ][self as usize]
@@ -76,7 +76,7 @@ impl MemoryUse {
     fn get_share_weight(self) -> u64 {
         match self {
             Self::Connections | Self::IdempotencyKeys => 1,
-            Self::Views | Self::Entries | Self::VectorCopies => 2,
+            Self::Views | Self::Entries | Self::TenantIndexes => 2,
             Self::Requests | Self::Searches | Self::Memtables | Self::Replicas => 4,
             Self::Builds => 6,
         }

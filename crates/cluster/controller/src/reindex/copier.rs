@@ -400,7 +400,7 @@ impl<'a> Copier<'a> {
             view.is_some_and(|view| view.needs_compaction() || view.has_pending_builds())
         });
         let has_settled =
-            shards.is_empty() && target.warm_up_combined_index() && !target.combined.get_vector_copy_status().1;
+            shards.is_empty() && target.warm_up_combined_index() && !target.combined.get_tenant_index_status().1;
         if has_settled {
             *deadline = now;
         }

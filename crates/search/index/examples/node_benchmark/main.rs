@@ -268,7 +268,7 @@ impl Benchmark {
     fn build_combined_index(&self) -> Arc<CombinedIndex> {
         let combined = Arc::new(self.create_combined_index());
         let (start_time, mut previous_time, mut idle_count) = (get_process_time(), 0.0, 0);
-        while (idle_count < 5 || combined.get_vector_copy_status().1) && !self.arguments.no_combined_index {
+        while (idle_count < 5 || combined.get_tenant_index_status().1) && !self.arguments.no_combined_index {
             let get_view = |shard: &Shard| (shard.number, shard.index.get_reader().get_view());
             combined.start_maintenance(|| self.shards.iter().map(get_view).collect());
             std::thread::sleep(IDLE_INTERVAL);
@@ -276,7 +276,7 @@ impl Benchmark {
             idle_count = if busy_time < IDLE_INTERVAL.as_micros() as f64 / 20.0 { idle_count + 1 } else { 0 };
         }
         let build_time = (get_process_time() - start_time) / self.arguments.documents as f64;
-        let (shard_count, (copied_count, _)) = (combined.count_shards(), combined.get_vector_copy_status());
+        let (shard_count, (copied_count, _)) = (combined.count_shards(), combined.get_tenant_index_status());
         println!(
             "combined index: {shard_count} shards, {copied_count} copied vectors, {build_time:.2} µs per document"
         );

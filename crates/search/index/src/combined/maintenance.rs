@@ -63,7 +63,7 @@ impl CombinedIndex {
     pub fn start_maintenance(self: &Arc<Self>, list_views: impl FnOnce() -> Vec<(ShardId, Arc<View>)>) {
         let views = list_views();
         if self.suspension_count.load(Ordering::SeqCst) == 0 {
-            self.vector_copy.start_maintenance(&views.iter().map(|(_, view)| &**view).collect::<Vec<_>>());
+            self.tenant_indexes.start_maintenance(&views.iter().map(|(_, view)| &**view).collect::<Vec<_>>());
         }
         self.spawn_maintenance(|| views, false);
     }

@@ -24,7 +24,7 @@ use raftsearch_routing::ShardMap;
 
 use crate::files::Directory;
 use crate::history::Revision;
-use crate::vector_copy::VectorCopy;
+use crate::tenant_index::TenantIndexes;
 use crate::{IndexError, IndexOptions, View};
 use follower::Follower;
 use maintenance::Schedule;
@@ -40,7 +40,7 @@ struct CombinedView {
 }
 
 /// Speeds up the searches of a node that has many shards of one collection. It combines small shards completely, and
-/// of large ones only their quantized vectors. See journal/design/combined-index.md and journal/design/vector-copy.md.
+/// keeps one index for each tenant of large ones. See journal/design/combined-index.md and journal/design/vector-copy.md.
 pub struct CombinedIndex {
     settings: CollectionSettings,
     shard_map: Arc<ShardMap>,
@@ -51,7 +51,7 @@ pub struct CombinedIndex {
     /// Searches never wait for the lock.
     follower: Mutex<Option<Follower>>,
     schedule: Mutex<Schedule>,
-    vector_copy: Arc<VectorCopy>,
+    tenant_indexes: Arc<TenantIndexes>,
     /// The directories of this and earlier followers, also a predecessor's, as long as they have files.
     directories: Arc<Mutex<Vec<Weak<Directory>>>>,
     /// The searches since the last maintenance.
@@ -74,7 +74,7 @@ impl CombinedIndex {
         directory_path: PathBuf,
     ) -> Self {
         Self {
-            vector_copy: Arc::new(VectorCopy::new(options.min_copied_segment_rows)),
+            tenant_indexes: Arc::new(TenantIndexes::new(options.min_indexed_segment_rows)),
             settings,
             shard_map,
             options,
@@ -96,7 +96,7 @@ impl CombinedIndex {
         self.suspension_count.fetch_add(1, Ordering::SeqCst);
         self.discard(&mut self.follower.lock());
         Self {
-            vector_copy: self.vector_copy.clone(),
+            tenant_indexes: self.tenant_indexes.clone(),
             directories: self.directories.clone(),
             ..Self::new(self.settings.clone(), shard_map, self.options.clone(), self.directory_path.clone())
         }
@@ -107,16 +107,16 @@ impl CombinedIndex {
         self.published.load().as_ref().map_or(0, |published| published.shard_count)
     }
 
-    /// Returns the rows whose quantized vectors the index has, and whether it is copying further ones.
-    pub fn get_vector_copy_status(&self) -> (u64, bool) {
-        (self.vector_copy.count_rows(), self.vector_copy.is_building())
+    /// Returns the rows of the tenant indexes, and whether it is indexing further ones.
+    pub fn get_tenant_index_status(&self) -> (u64, bool) {
+        (self.tenant_indexes.count_rows(), self.tenant_indexes.is_building())
     }
 
     /// Discards the index, and builds none until the result is dropped.
     pub fn suspend(&self) -> Suspension<'_> {
         self.suspension_count.fetch_add(1, Ordering::SeqCst);
         self.discard(&mut self.follower.lock());
-        self.vector_copy.discard();
+        self.tenant_indexes.discard();
         Suspension(self)
     }
 
@@ -127,7 +127,7 @@ impl CombinedIndex {
 
     /// Returns whether the index has a file, or a build that may still create or use one.
     pub fn has_files(&self) -> bool {
-        let is_maintaining = self.schedule.lock().is_running || self.vector_copy.is_reading_segments();
+        let is_maintaining = self.schedule.lock().is_running || self.tenant_indexes.is_reading_segments();
         is_maintaining || self.directories.lock().iter().any(|directory| directory.strong_count() > 0)
     }
 

@@ -65,9 +65,9 @@ impl CombinedIndex {
                 }
             }
         }
-        let vector_copies = self.vector_copy.published.load();
+        let tenant_indexes = self.tenant_indexes.published.load();
         let mut plan = SearchPlan::new(views, query)?;
-        plan.set_vector_copies(&vector_copies);
+        plan.set_tenant_indexes(&tenant_indexes);
         let candidates = is_admitted(plan.get_row_count()).then(|| plan.execute_with(join)).transpose()?;
         // Neither the query nor a shard has caused the failure.
         if has_failed && candidates.is_some() && !should_stop(0) {

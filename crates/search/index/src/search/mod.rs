@@ -3,10 +3,10 @@
 mod bm25;
 mod bounds;
 mod candidate_rows;
-mod copied_rows;
 mod disk_reads;
 mod document_filter;
 mod extended;
+mod indexed_rows;
 mod keyword;
 mod language;
 mod lists;
@@ -23,7 +23,7 @@ mod ties;
 
 use std::sync::LazyLock;
 
-use raftsearch_blockfile::{ReadScope, prefetch_slice};
+use raftsearch_blockfile::ReadScope;
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::Filter;
 use raftsearch_routing::ShardMap;
@@ -42,7 +42,7 @@ pub use ties::find_tie_end;
 
 use crate::hashing::hash_term;
 use crate::length_sum::LengthSum;
-use crate::vector_copy::{TenantCopies, TenantCopy};
+use crate::tenant_index::{TenantIndex, TenantTable};
 use crate::writer::check_vector;
 use crate::{IndexError, Result, View};
 use candidate_rows::CandidateRows;
@@ -67,7 +67,7 @@ pub struct SearchPlan<'a> {
     scopes: Scopes<'a>,
     /// See [`SearchPlan::restrict_first_view`].
     first_view_shards: Option<(&'a ShardMap, &'a [bool])>,
-    vector_copy: Option<&'a TenantCopy>,
+    tenant_index: Option<&'a TenantIndex>,
     /// Pins what `scopes` has borrowed.
     read_scope: ReadScope,
 }
@@ -90,7 +90,7 @@ impl<'a> SearchPlan<'a> {
         }
         query.extension.as_ref().map_or(Ok(()), |extension| extended::check_text(query, extension))?;
         let extended_views = if query.extension.is_some() { views.to_vec() } else { Vec::new() };
-        Ok(Self { query, space, extended_views, scopes, first_view_shards: None, vector_copy: None, read_scope })
+        Ok(Self { query, space, extended_views, scopes, first_view_shards: None, tenant_index: None, read_scope })
     }
 
     /// Leaves out the documents of the first view whose shards are false in `shards`, which has every shard.
@@ -98,12 +98,10 @@ impl<'a> SearchPlan<'a> {
         self.first_view_shards = Some((shard_map, shards));
     }
 
-    /// Lets the search use the tenant's vectors and masks among `copies`.
-    pub(crate) fn set_vector_copies(&mut self, copies: &'a TenantCopies) {
-        self.vector_copy = copies.get(&self.scopes.tenant.hash).inspect(|copy| {
-            prefetch_slice(&copy.parts);
-            copy.batch.copy.prefetch_fields();
-        });
+    /// Lets the search use the tenant's index among `indexes`.
+    pub(crate) fn set_tenant_indexes(&mut self, indexes: &'a TenantTable) {
+        self.tenant_index =
+            indexes.get(&self.scopes.tenant.hash).map(|index| &**index).inspect(|it| it.prefetch_fields());
     }
 
     /// Returns about how many rows and chunk vectors the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
@@ -127,7 +125,7 @@ impl<'a> SearchPlan<'a> {
     /// The loops over masks and postings are inlined into it, so that they use the CPU's widest instructions.
     #[inline(always)]
     fn compute_candidates(self, join: Option<StatisticsJoin<'_>>) -> Result<Candidates> {
-        let Self { query, space, extended_views, mut scopes, first_view_shards, vector_copy, read_scope: _read_scope } =
+        let Self { query, space, extended_views, mut scopes, first_view_shards, tenant_index, read_scope: _read_scope } =
             self;
         let extension = query.extension.as_deref();
         if let Some(tenant_query) = extension.and_then(|extension| extension.tenants.as_ref()) {
@@ -135,7 +133,7 @@ impl<'a> SearchPlan<'a> {
                 Summary { tenants: extended::list_tenants(&extended_views, tenant_query)?, ..Summary::default() };
             return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
         }
-        vector_copy.into_iter().for_each(|copy| scopes.set_copy(copy));
+        tenant_index.into_iter().for_each(|index| scopes.set_index(index));
         let term_hashes: SmallVec<[u64; 8]> = match extension.and_then(|extension| extension.text.as_ref()) {
             Some(text) => text.patterns.iter().map(|pattern| hash_term(&pattern.term)).collect(),
             None => query.keyword.iter().flat_map(|keyword| &keyword.terms).map(|term| hash_term(term)).collect(),
@@ -144,7 +142,7 @@ impl<'a> SearchPlan<'a> {
             DocumentFilter::Columns(filter) => Some(filter),
             _ => None,
         };
-        let scans_vectors = vector_copy.is_none() && query.vector.as_ref().is_some_and(|query| !query.exact);
+        let scans_vectors = tenant_index.is_none() && query.vector.as_ref().is_some_and(|query| !query.exact);
         disk_reads::load_scanned_blocks(&scopes, &term_hashes, compile_filter, scans_vectors);
         scopes.compute_live_masks()?;
         first_view_shards.map_or(Ok(()), |(shard_map, shards)| scopes.restrict_first_view(shard_map, shards))?;

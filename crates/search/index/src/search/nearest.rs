@@ -8,7 +8,7 @@ use raftsearch_runtime::should_stop;
 use raftsearch_vector::{SourceCorruption, VectorHit, VectorSearch, VectorSpace};
 
 use super::candidate_rows::CandidateRows;
-use super::copied_rows::CopiedRows;
+use super::indexed_rows::IndexedRows;
 use super::nearest_chunks::merge_chunk_hits;
 use super::scope::{Scope, TenantRows};
 use super::ties::Ranking;
@@ -30,10 +30,11 @@ pub(super) fn rank_documents(
 ) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
     let remove_tag = |error: SourceCorruption| error.corruption;
-    let copied = if query.exact { None } else { CopiedRows::find(rows) };
+    let copy = scopes.tenant_index.and_then(|index| index.batch.copy.as_ref()).filter(|_| !query.exact);
+    let copied = copy.and_then(|_| IndexedRows::find(rows));
     let slot_error = Cell::new(None);
     let find_origin = |tag: u32, slot: u32| match &copied {
-        Some(copied) if tag == COPY_TAG => copied.find_origin(slot),
+        Some(copied) if tag == COPY_TAG => copied.find_origin(slot - copied.tenant_index.rows.start),
         _ => {
             let scope = &scopes.scopes[tag as usize];
             let row = read_slot_row(scope, slot).map_err(|error| slot_error.set(Some(error)));
@@ -60,9 +61,9 @@ pub(super) fn rank_documents(
         search.set_row_filter(&matches_filter);
         search.set_batch_filter(&test_rows);
     }
-    if let Some(CopiedRows { copy, other_scopes, mask, lanes, .. }) = &copied {
+    if let Some((IndexedRows { tenant_index, other_scopes, mask, lanes, .. }, copy)) = copied.as_ref().zip(copy) {
         search
-            .add_copy(COPY_TAG, &copy.batch.copy, copy.rows.clone(), mask.as_deref(), lanes, &read_copied_vector)
+            .add_copy(COPY_TAG, copy, tenant_index.rows.clone(), mask.as_deref(), lanes, &read_copied_vector)
             .and_then(|()| add_scopes(&mut search, rows, &slot_masks, |index| other_scopes.get(index).copied()))
     } else {
         add_scopes(&mut search, rows, &slot_masks, |index| scopes.scopes.get(index))

@@ -14,7 +14,7 @@ use raftsearch_model::{Filter, FormatVersion, ShardId};
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
 
-use super::copied_rows::{PartValues, assign_parts, map_parts};
+use super::indexed_rows::{PartValues, assign_parts, map_parts};
 use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::length_sum::LengthSum;
@@ -22,7 +22,7 @@ use crate::memtable::Memtable;
 use crate::segment::Segment;
 use crate::segment::format::Partition;
 use crate::source::{Snapshot, Source};
-use crate::vector_copy::{MaskStore, StoredMask, TenantCopy};
+use crate::tenant_index::{MaskStore, StoredMask, TenantIndex};
 use crate::{Candidate, RowAddress, View};
 
 /// The mask of a filter with a longer encoding is not stored.
@@ -65,7 +65,7 @@ pub(crate) struct Scope<'a> {
     pub view: u32,
     /// The index of the source in its view.
     pub source: u32,
-    /// The index among the parts of [`Scopes::copy`].
+    /// The index among the parts of [`Scopes::tenant_index`].
     pub part: Option<u32>,
     pub snapshot: &'a Snapshot,
     pub tenant_rows: TenantRows<'a>,
@@ -96,10 +96,10 @@ impl Scope<'_> {
         50 + if matches!(self.tenant_rows, TenantRows::Memtable(..)) { self.rows.len() } else { self.get_word_count() }
     }
 
-    /// Returns the index of the scope's first word in the stored masks of `copy`.
+    /// Returns the index of the scope's first word in the stored masks of `tenant_index`.
     #[inline]
-    fn find_stored_word(&self, copy: Option<&TenantCopy>) -> Option<u32> {
-        Some(copy?.parts[self.part? as usize].get_word_range().start as u32)
+    fn find_stored_word(&self, tenant_index: Option<&TenantIndex>) -> Option<u32> {
+        Some(tenant_index?.parts[self.part? as usize].get_word_range().start as u32)
     }
 
     fn get_word_count(&self) -> usize {
@@ -118,7 +118,7 @@ pub(crate) struct Scopes<'a> {
     pub lengths: LengthSum,
     /// Whether the live masks lack rows that are not deleted, such as those of another language.
     pub has_hidden_rows: bool,
-    pub copy: Option<&'a TenantCopy>,
+    pub tenant_index: Option<&'a TenantIndex>,
     words: Vec<u64>,
     stored_live_mask: Option<Arc<StoredMask>>,
     stored_filter_mask: Option<Arc<StoredMask>>,
@@ -198,7 +198,7 @@ impl<'a> Scopes<'a> {
             document_count: 0,
             lengths: LengthSum::default(),
             has_hidden_rows: false,
-            copy: None,
+            tenant_index: None,
             words: Vec::new(),
             stored_live_mask: None,
             stored_filter_mask: None,
@@ -206,19 +206,19 @@ impl<'a> Scopes<'a> {
         })
     }
 
-    /// Lets the search use the vectors and the masks of `copy`.
-    pub fn set_copy(&mut self, copy: &'a TenantCopy) {
-        assign_parts(copy, &mut self.scopes);
-        self.copy = Some(copy);
+    /// Lets the search use the vectors and the masks of `tenant_index`.
+    pub fn set_index(&mut self, tenant_index: &'a TenantIndex) {
+        assign_parts(tenant_index, &mut self.scopes);
+        self.tenant_index = Some(tenant_index);
     }
 
     /// Returns the tenant's stored masks, and the snapshots that they must reflect.
     fn get_mask_store(&self) -> Option<(&'a MaskStore, PartValues<&'a Snapshot>)> {
-        let copy = self.copy?;
-        Some((copy.masks.as_deref()?, map_parts(copy, &self.scopes, |scope| scope.snapshot)))
+        let tenant_index = self.tenant_index?;
+        Some((tenant_index.masks.as_deref()?, map_parts(tenant_index, &self.scopes, |scope| scope.snapshot)))
     }
 
-    /// Returns the stored mask whose words are the candidate masks of all scopes that are parts of the copy.
+    /// Returns the stored mask whose words are the candidate masks of all scopes that are parts of the tenant's index.
     pub fn get_stored_candidates(&self) -> Option<&StoredMask> {
         let mut ids = self.scopes.iter().filter(|scope| scope.part.is_some()).map(|scope| scope.candidate_mask);
         match &self.stored_filter_mask {
@@ -245,8 +245,8 @@ impl<'a> Scopes<'a> {
         if let Some((store, snapshots)) = self.get_mask_store() {
             self.stored_live_mask = store.load_live_mask(&snapshots)?;
         }
-        let copy = self.copy.filter(|_| self.stored_live_mask.is_some());
-        let computed_scopes = self.scopes.iter().filter(|scope| scope.find_stored_word(copy).is_none());
+        let tenant_index = self.tenant_index.filter(|_| self.stored_live_mask.is_some());
+        let computed_scopes = self.scopes.iter().filter(|scope| scope.find_stored_word(tenant_index).is_none());
         self.words.reserve(computed_scopes.map(Scope::get_word_count).sum());
         for scope in &mut self.scopes {
             if should_stop(scope.estimate_mask_cost_ns()) {
@@ -261,7 +261,7 @@ impl<'a> Scopes<'a> {
                     if deletion_count == 0 || !changes.may_have_deletions(partition.index) {
                         continue;
                     }
-                    let (id, mask) = match scope.find_stored_word(copy) {
+                    let (id, mask) = match scope.find_stored_word(tenant_index) {
                         Some(index) => (MaskId::StoredLive(index), &mut [][..]),
                         None => allocate_mask(&mut self.words, scope.get_word_count()),
                     };
@@ -376,8 +376,8 @@ impl<'a> Scopes<'a> {
         {
             self.stored_filter_mask = store.load_filter_mask(&snapshots, &filter, key)?;
         }
-        let copy = self.copy.filter(|_| self.stored_filter_mask.is_some());
-        let computed_scopes = self.scopes.iter().filter(|scope| scope.find_stored_word(copy).is_none());
+        let tenant_index = self.tenant_index.filter(|_| self.stored_filter_mask.is_some());
+        let computed_scopes = self.scopes.iter().filter(|scope| scope.find_stored_word(tenant_index).is_none());
         self.words.reserve(2 * computed_scopes.clone().map(Scope::get_word_count).sum::<usize>());
         for scope in computed_scopes.clone() {
             if let TenantRows::Segment(segment, _) = scope.tenant_rows {
@@ -394,7 +394,7 @@ impl<'a> Scopes<'a> {
             }
         }
         for scope in self.scopes.iter_mut().take_while(|scope| !should_stop(scope.estimate_mask_cost_ns())) {
-            if let Some(index) = scope.find_stored_word(copy) {
+            if let Some(index) = scope.find_stored_word(tenant_index) {
                 scope.candidate_mask = Some(MaskId::StoredCandidates(index));
                 scope.column_mask = Some(MaskId::StoredColumns(index));
                 continue;

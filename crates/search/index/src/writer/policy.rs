@@ -66,8 +66,8 @@ pub struct IndexOptions {
     pub max_posting_bytes: u64,
     /// A node with at least this many small shards of a collection keeps a [`crate::CombinedIndex`] of them.
     pub min_combined_shards: u32,
-    /// A [`crate::CombinedIndex`] keeps a quantized copy of the vectors of segments with at least this many rows.
-    pub min_copied_segment_rows: u32,
+    /// A [`crate::CombinedIndex`] keeps an index for each tenant of the segments with at least this many rows.
+    pub min_indexed_segment_rows: u32,
     /// Admits large builds.
     pub build_limiter: BuildLimiter,
     /// Holds the blocks of segments.
@@ -92,7 +92,7 @@ impl Default for IndexOptions {
             large_build_bytes: 64 << 20,
             max_posting_bytes: 1 << 30,
             min_combined_shards: 48,
-            min_copied_segment_rows: MAX_SMALL_SHARD_ROWS as u32,
+            min_indexed_segment_rows: MAX_SMALL_SHARD_ROWS as u32,
             build_limiter: BuildLimiter::default(),
             block_cache: BlockCache::default(),
             open_files: Default::default(),

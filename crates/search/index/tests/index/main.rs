@@ -15,6 +15,6 @@ mod replica;
 mod shared_files;
 mod space;
 mod storage;
+mod tenant_index;
 mod text_scan;
-mod vector_copy;
 mod versions;

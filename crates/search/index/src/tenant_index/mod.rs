@@ -1,10 +1,12 @@
-//! A node's quantized copy of the vectors of its shards' large segments, in which each tenant has one range of rows.
+//! One in-memory index for each tenant of a node, over the tenant's rows in the large segments of all local shards.
 //!
-//! It is derived state in memory, and never follows a write. The masks of the searched views decide which of its rows
-//! are live and match, exact scores come from the segments, and every source that it lacks is searched directly under
-//! the same threshold. It is rebuilt once merges have replaced enough of its segments. See journal/design/vector-copy.md.
+//! The rows of a tenant in one segment are a [`Part`], and the index numbers the rows of all parts by *offsets*. It is
+//! derived state, and has the dead rows too, so it is right for views of any age. The masks of the searched views decide
+//! which rows are live and match, and every source that it lacks is searched directly under the same threshold. It is
+//! rebuilt once merges have replaced enough of its segments. See journal/design/vector-copy.md.
 
 mod build;
+pub(crate) mod keyword;
 mod maintenance;
 mod masks;
 
@@ -14,11 +16,13 @@ use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
+use raftsearch_blockfile::prefetch_slice;
 use raftsearch_runtime::{HashMap, Reservation};
 use raftsearch_vector::QuantizedCopy;
 
 use crate::segment::Segment;
 use crate::source::Shared;
+use keyword::KeywordIndex;
 use maintenance::Schedule;
 pub(crate) use masks::{MaskStore, StoredMask};
 
@@ -27,7 +31,8 @@ type SegmentSet = Arc<[Weak<Shared<Segment>>]>;
 
 /// The rows of the tenants that were built together.
 pub(crate) struct Batch {
-    pub copy: QuantizedCopy,
+    /// `None` if the vectors are not quantized.
+    pub copy: Option<QuantizedCopy>,
     segments: SegmentSet,
     _memory: Reservation,
 }
@@ -37,13 +42,13 @@ pub(crate) struct Batch {
 pub(crate) struct Part {
     segment_address: usize,
     /// The index in the [`SegmentSet`].
-    segment_index: u32,
+    pub segment_index: u32,
     /// The index in the segment.
-    partition: u32,
+    pub partition: u32,
     pub first_row: u32,
-    row_count: u32,
-    /// The first row, counted from the tenant's first row in the copy. In a tenant that has a [`MaskStore`], it is a
-    /// multiple of 64, and the rows between two parts have no vectors.
+    pub row_count: u32,
+    /// The offset of the first row. In a tenant that has a [`MaskStore`], it is a
+    /// multiple of 64, and the offsets between two parts have no rows.
     pub offset: u32,
 }
 
@@ -61,47 +66,60 @@ impl Part {
     }
 }
 
-/// The copied rows of one tenant, and of any other with the same hash.
-#[derive(Clone)]
-pub(crate) struct TenantCopy {
+/// The index of one tenant, and of any other with the same hash.
+pub(crate) struct TenantIndex {
+    /// The end of the offsets.
+    pub row_count: u32,
+    #[expect(dead_code, reason = "the keyword ranking does not read it yet")]
+    pub keyword: Option<KeywordIndex>,
     pub batch: Arc<Batch>,
     pub rows: Range<u32>,
     /// In the order of their offsets.
     pub parts: Arc<[Part]>,
     /// Only a large tenant has one.
-    pub masks: Option<Arc<MaskStore>>,
+    pub masks: Option<Box<MaskStore>>,
 }
 
-/// The copies by their tenants' hashes.
-pub(crate) type TenantCopies = HashMap<u64, TenantCopy>;
+impl TenantIndex {
+    /// Starts loading what every search reads.
+    #[inline]
+    pub fn prefetch_fields(&self) {
+        prefetch_slice(&self.parts);
+        self.batch.copy.iter().for_each(QuantizedCopy::prefetch_fields);
+    }
+}
 
-pub(crate) struct VectorCopy {
-    /// See [`crate::IndexOptions::min_copied_segment_rows`].
+/// The indexes by their tenants' hashes.
+pub(crate) type TenantTable = HashMap<u64, Arc<TenantIndex>>;
+
+/// The indexes of all tenants of one collection.
+pub(crate) struct TenantIndexes {
+    /// See [`crate::IndexOptions::min_indexed_segment_rows`].
     min_segment_rows: u32,
     /// It is replaced only under the lock of `schedule`.
-    pub published: ArcSwap<TenantCopies>,
+    pub published: ArcSwap<TenantTable>,
     schedule: Mutex<Schedule>,
     /// Orders the jobs' updates of `published`.
     update_lock: Mutex<()>,
-    /// Counts the calls of [`VectorCopy::discard`], each of which cancels the build.
+    /// Counts the calls of [`TenantIndexes::discard`], each of which cancels the build.
     discard_count: AtomicU64,
     /// The jobs that are in a step, even if they have been cancelled.
     running_step_count: AtomicUsize,
 }
 
-impl VectorCopy {
+impl TenantIndexes {
     pub fn new(min_segment_rows: u32) -> Self {
         let (published, schedule, update_lock, discard_count, running_step_count) = Default::default();
         Self { min_segment_rows, published, schedule, update_lock, discard_count, running_step_count }
     }
 
-    /// Returns the copied rows, including those of segments that have been replaced.
+    /// Returns the indexed rows, including those of segments that have been replaced.
     pub fn count_rows(&self) -> u64 {
         self.published.load().values().flat_map(|tenant| &*tenant.parts).map(|part| u64::from(part.row_count)).sum()
     }
 }
 
-/// Returns the index of the part that has the row at `offset` of a tenant's copy, and that row of its segment.
+/// Returns the index of the part that has the row at `offset` and that row of its segment.
 #[inline]
 pub(crate) fn find_part(parts: &[Part], offset: u32) -> (usize, u32) {
     let index = parts.partition_point(|part| part.offset <= offset) - 1;

@@ -1,4 +1,4 @@
-//! Copies the tenants of some segments in batches, the largest first.
+//! Indexes the tenants of some segments in batches, the largest first.
 
 use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
@@ -7,9 +7,12 @@ use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_runtime::{HashMap, Reservation, Runtime};
 use raftsearch_vector::{QuantizedCopy, QuantizedCopyWriter, VectorSpace};
 
+use super::keyword::{self, KeywordIndex};
 use super::maintenance::JOB_COUNT;
-use super::{Batch, MaskStore, Part, SegmentSet, TenantCopy, find_part};
+use super::{Batch, MaskStore, Part, SegmentSet, TenantIndex, find_part};
 use crate::IndexError;
+use crate::segment::Segment;
+use crate::source::Shared;
 
 /// A tenant with fewer rows is in few segments, and its entry would take more memory than its rows.
 const MIN_TENANT_ROWS: u32 = 16;
@@ -23,11 +26,26 @@ const BATCH_BYTES: u64 = 32 << 20;
 /// A build gives way to waiting searches after this many rows.
 const ROWS_PER_PAUSE: usize = 64;
 
+/// What the build of one batch reads.
+pub(super) struct BuildInput<'a> {
+    segments: Vec<Option<Arc<Shared<Segment>>>>,
+    pub space: VectorSpace,
+    pub runtime: &'a Runtime,
+}
+
+impl BuildInput<'_> {
+    /// Returns `None` if the segment has been dropped. No view has it then, so the index needs none of its rows.
+    pub fn get_segment(&self, part: &Part) -> Option<&Segment> {
+        self.segments[part.segment_index as usize].as_ref().map(|segment| &segment.rows)
+    }
+}
+
 #[derive(Default)]
-struct PlannedTenant {
+pub(super) struct PlannedTenant {
     hash: u64,
-    row_count: u32,
-    parts: Vec<Part>,
+    /// The end of the offsets.
+    pub row_count: u32,
+    pub parts: Vec<Part>,
 }
 
 impl PlannedTenant {
@@ -47,11 +65,12 @@ impl PlannedTenant {
     /// Returns the memory of the tenant's entry in a half-empty table, and of its [`raftsearch_vector::RowLanes`].
     fn count_entry_bytes(&self) -> u64 {
         let lane_bytes = if self.stores_masks() { self.row_count as usize * size_of::<u32>() } else { 0 };
-        (2 * size_of::<(u64, TenantCopy)>() + size_of_val(&*self.parts) + lane_bytes) as u64
+        (2 * size_of::<(u64, Arc<TenantIndex>)>() + size_of::<TenantIndex>() + size_of_val(&*self.parts) + lane_bytes)
+            as u64
     }
 }
 
-/// The tenants that a build has not copied yet.
+/// The tenants that a build has not indexed yet.
 pub(super) struct Plan {
     segments: SegmentSet,
     space: VectorSpace,
@@ -81,24 +100,28 @@ impl Plan {
                 (tenant.hash, tenant.row_count) = (partition.tenant_hash, offset.saturating_add(partition.row_count));
             }
         }
-        let is_copied = |tenant: &PlannedTenant| {
-            tenant.parts.len() > 1 && (MIN_TENANT_ROWS..=MAX_TENANT_ROWS).contains(&tenant.row_count)
-        };
-        let mut tenants: Vec<_> = tenants.into_values().filter(is_copied).collect();
+        let is_indexed = |tenant: &PlannedTenant| (MIN_TENANT_ROWS..=MAX_TENANT_ROWS).contains(&tenant.row_count);
+        let mut tenants: Vec<_> = tenants.into_values().filter(is_indexed).collect();
         tenants.iter_mut().filter(|tenant| tenant.stores_masks()).for_each(PlannedTenant::align_parts);
         tenants.sort_unstable_by_key(|tenant| (tenant.row_count, Reverse(tenant.hash)));
         Ok(Self { segments, space, tenants: tenants.into_iter().skip(job_index).step_by(JOB_COUNT).collect() })
     }
 
+    /// Keeps the segments alive that still exist.
+    pub fn pin_segments<'a>(&self, runtime: &'a Runtime) -> BuildInput<'a> {
+        BuildInput { segments: self.segments.iter().map(Weak::upgrade).collect(), space: self.space, runtime }
+    }
+
     /// Returns the number of tenants of the next batch and about how many bytes it takes at most, or `None` at the end.
-    pub fn measure_batch(&self) -> Option<(usize, u64)> {
-        let row_bytes = QuantizedCopy::estimate_row_bytes(self.space)? as u64;
+    pub fn measure_batch(&self, input: &BuildInput<'_>) -> Option<(usize, u64)> {
+        let (_scope, row_bytes) = (ReadScope::enter(), QuantizedCopy::estimate_row_bytes(self.space).unwrap_or(0));
         let (mut tenant_count, mut byte_count) = (0, 0);
         for tenant in self.tenants.iter().rev() {
             if byte_count >= BATCH_BYTES {
                 break;
             }
-            byte_count += u64::from(tenant.row_count) * row_bytes + tenant.count_entry_bytes();
+            byte_count += u64::from(tenant.row_count) * row_bytes as u64 + tenant.count_entry_bytes();
+            byte_count += keyword::estimate_bytes(input, tenant);
             tenant_count += 1;
         }
         (tenant_count > 0).then_some((tenant_count, byte_count))
@@ -108,44 +131,53 @@ impl Plan {
         self.tenants.pop();
     }
 
-    /// Copies the next `tenant_count` tenants, and resizes `memory` to what they take. The rows of a segment that has
-    /// been dropped get no vectors.
+    /// Indexes the next `tenant_count` tenants, and resizes `memory` to what they take.
     pub fn build_batch(
         &mut self,
+        input: &BuildInput<'_>,
         tenant_count: usize,
         mut memory: Reservation,
-        runtime: &Runtime,
-    ) -> crate::Result<Vec<(u64, TenantCopy)>> {
+    ) -> crate::Result<Vec<(u64, Arc<TenantIndex>)>> {
         let tenants = self.tenants.split_off(self.tenants.len() - tenant_count);
-        let segments: Vec<_> = self.segments.iter().map(Weak::upgrade).collect();
         let _scope = ReadScope::enter();
-        let mut writer =
-            QuantizedCopyWriter::new(self.space, tenants.iter().map(|tenant| tenant.row_count as usize).sum());
-        for PlannedTenant { row_count, parts, .. } in &tenants {
-            writer.push_tenant_with(*row_count as usize, |offset| {
-                if offset.is_multiple_of(ROWS_PER_PAUSE) {
-                    runtime.tasks.pause_for_searches();
-                }
-                let (index, row) = find_part(parts, offset as u32);
-                let Part { segment_index, first_row, row_count, .. } = parts[index];
-                let Some(segment) = segments[segment_index as usize].as_ref().filter(|_| row < first_row + row_count)
-                else {
-                    return Ok(None);
-                };
-                Ok::<_, IndexError>(segment.rows.read_vector(row)?)
-            })?;
-        }
-        let copy = writer.finish()?;
+        let keyword_indexes = keyword::build_indexes(input, &tenants)?;
+        let copy = build_vectors(input, &tenants)?;
         let entry_bytes: u64 = tenants.iter().map(PlannedTenant::count_entry_bytes).sum();
-        memory.resize(copy.get_byte_count() as u64 + entry_bytes);
+        let keyword_bytes: u64 = keyword_indexes.iter().flatten().map(KeywordIndex::get_byte_count).sum();
+        memory.resize(copy.as_ref().map_or(0, QuantizedCopy::get_byte_count) as u64 + keyword_bytes + entry_bytes);
         let (batch, mut end_row) = (Arc::new(Batch { copy, segments: self.segments.clone(), _memory: memory }), 0);
-        let create_entry = |tenant: PlannedTenant| {
+        let create_entry = |(tenant, keyword): (PlannedTenant, _)| {
             let (rows, parts) = (end_row..end_row + tenant.row_count, Arc::<[Part]>::from(&*tenant.parts));
             end_row = rows.end;
-            let row_lanes = tenant.stores_masks().then(|| batch.copy.list_row_lanes(rows.clone())).transpose()?;
-            let masks = row_lanes.map(|lanes| Arc::new(MaskStore::new(parts.clone(), lanes, runtime.memory.clone())));
-            Ok((tenant.hash, TenantCopy { batch: batch.clone(), rows, parts, masks }))
+            let list_lanes =
+                || batch.copy.as_ref().map_or(Ok(Default::default()), |it| it.list_row_lanes(rows.clone()));
+            let row_lanes = tenant.stores_masks().then(list_lanes).transpose()?;
+            let budget = &input.runtime.memory;
+            let masks = row_lanes.map(|lanes| Box::new(MaskStore::new(parts.clone(), lanes, budget.clone())));
+            let index = TenantIndex { row_count: tenant.row_count, keyword, batch: batch.clone(), rows, parts, masks };
+            Ok((tenant.hash, Arc::new(index)))
         };
-        tenants.into_iter().map(create_entry).collect()
+        tenants.into_iter().zip(keyword_indexes).map(create_entry).collect()
     }
+}
+
+fn build_vectors(input: &BuildInput<'_>, tenants: &[PlannedTenant]) -> crate::Result<Option<QuantizedCopy>> {
+    if QuantizedCopy::estimate_row_bytes(input.space).is_none() {
+        return Ok(None);
+    }
+    let mut writer = QuantizedCopyWriter::new(input.space, tenants.iter().map(|it| it.row_count as usize).sum());
+    for PlannedTenant { row_count, parts, .. } in tenants {
+        writer.push_tenant_with(*row_count as usize, |offset| {
+            if offset.is_multiple_of(ROWS_PER_PAUSE) {
+                input.runtime.tasks.pause_for_searches();
+            }
+            let (index, row) = find_part(parts, offset as u32);
+            let part = &parts[index];
+            let Some(segment) = input.get_segment(part).filter(|_| row < part.first_row + part.row_count) else {
+                return Ok(None);
+            };
+            Ok::<_, IndexError>(segment.read_vector(row)?)
+        })?;
+    }
+    Ok(Some(writer.finish()?))
 }

@@ -1,24 +1,24 @@
-//! Decides when the copy is built, and runs the build in the background within the memory budget.
+//! Decides when the indexes are built, and runs the build in the background within the memory budget.
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use raftsearch_runtime::{MemoryUse, Pool, Runtime};
-use raftsearch_vector::{QuantizedCopy, VectorSpace};
+use raftsearch_vector::VectorSpace;
 
 use super::build::Plan;
-use super::{SegmentSet, TenantCopies, VectorCopy};
+use super::{SegmentSet, TenantIndexes, TenantTable};
 use crate::View;
 use crate::segment::Segment;
 use crate::source::{Shared, Source};
 
-/// A segment is copied if it has its shard's rows divided by this. A smaller one is soon merged.
+/// A segment is indexed if it has its shard's rows divided by this. A smaller one is soon merged.
 const SEGMENT_ROW_DIVISOR: u64 = 8;
 /// A build waits until the large segments have been the same for this many intervals, and while merges are replacing
 /// their rows divided by [`MERGING_ROW_DIVISOR`].
 const STABLE_INTERVALS: u32 = 2;
 const MERGING_ROW_DIVISOR: u64 = 32;
-/// A build starts at once if the copy lacks the rows divided by the first of these. For the second, it waits one
+/// A build starts at once if the indexes lack the rows divided by the first of these. For the second, it waits one
 /// interval for each [`ROWS_PER_INTERVAL`] of the last build, which limits such builds to about 5% of a core.
 const URGENT_ROW_DIVISOR: u64 = 2;
 const MISSING_ROW_DIVISOR: u64 = 10;
@@ -55,7 +55,7 @@ impl Schedule {
     }
 }
 
-impl VectorCopy {
+impl TenantIndexes {
     /// Call it about once a second with the current view of each local shard.
     pub fn start_maintenance(self: &Arc<Self>, views: &[&View]) {
         let Some(segments) = self.list_segments(views) else { return self.discard() };
@@ -91,7 +91,7 @@ impl VectorCopy {
         }
     }
 
-    /// Frees the copy and cancels its build.
+    /// Frees the indexes and cancels their build.
     pub fn discard(&self) {
         let mut schedule = self.schedule.lock();
         if !std::mem::take(&mut *schedule).built_segments.is_empty() {
@@ -110,14 +110,11 @@ impl VectorCopy {
         self.running_step_count.load(Ordering::SeqCst) > 0
     }
 
-    /// Returns the segments to copy, or `None` if `views` need no copy.
+    /// Returns the segments to index, or `None` if `views` need no index.
     fn list_segments<'a>(&self, views: &[&'a View]) -> Option<Vec<&'a Arc<Shared<Segment>>>> {
         let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
         // In the cache, the same memory holds the codes of four times as many rows.
-        if segments.first()?.rows.vectors.avoids_byte_rows() {
-            return None;
-        }
-        (segments.len() >= 2 && QuantizedCopy::estimate_row_bytes(views[0].space).is_some()).then_some(segments)
+        (!segments.first()?.rows.vectors.avoids_byte_rows()).then_some(segments)
     }
 
     fn iterate_large_segments<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Arc<Shared<Segment>>> {
@@ -137,10 +134,10 @@ enum Progress {
     Finish,
 }
 
-/// One part of a build. It keeps neither the copy nor a segment alive between its steps.
+/// One part of a build. It keeps neither the indexes nor a segment alive between its steps.
 struct Job {
     index: usize,
-    owner: Weak<VectorCopy>,
+    owner: Weak<TenantIndexes>,
     /// The owner's count at the start.
     discard_count: u64,
     runtime: Runtime,
@@ -160,7 +157,7 @@ impl Job {
         let result = if self.is_cancelled(&owner) { Ok(Progress::Finish) } else { self.run_step(&owner) };
         owner.running_step_count.fetch_sub(1, Ordering::SeqCst);
         let progress = result.unwrap_or_else(|error| {
-            tracing::warn!(%error, "the build of a vector copy has failed");
+            tracing::warn!(%error, "the build of the tenant indexes has failed");
             Progress::Finish
         });
         let mut schedule = owner.schedule.lock();
@@ -179,48 +176,49 @@ impl Job {
     }
 
     /// Builds and publishes one batch, or makes room for it.
-    fn run_step(&mut self, owner: &VectorCopy) -> crate::Result<Progress> {
+    fn run_step(&mut self, owner: &TenantIndexes) -> crate::Result<Progress> {
         let plan = match &mut self.plan {
             Some(plan) => plan,
             None => self.plan.insert(Plan::new(self.segments.clone(), self.space, self.index)?),
         };
-        let Some((tenant_count, byte_count)) = plan.measure_batch() else { return Ok(Progress::Finish) };
+        let input = plan.pin_segments(&self.runtime);
+        let Some((tenant_count, byte_count)) = plan.measure_batch(&input) else { return Ok(Progress::Finish) };
         let (budget, build_bytes) = (&self.runtime.memory, BUILD_MEMORY_FACTOR * byte_count);
-        let share_bytes = budget.get_share_bytes(MemoryUse::VectorCopies);
+        let share_bytes = budget.get_share_bytes(MemoryUse::TenantIndexes);
         if byte_count > share_bytes || build_bytes > budget.get_share_bytes(MemoryUse::Builds) / 3 * 2 {
             plan.skip_tenant();
             return Ok(Progress::Continue);
         }
-        let Ok(memory) = budget.try_reserve(MemoryUse::VectorCopies, byte_count) else {
+        let Ok(memory) = budget.try_reserve(MemoryUse::TenantIndexes, byte_count) else {
             // Searches may still use the removed batches, so their memory is free only a moment later.
             return Ok(if self.remove_earlier_builds(owner) { Progress::Pause } else { Progress::Finish });
         };
         let Ok(_build_memory) = budget.try_reserve(MemoryUse::Builds, build_bytes) else { return Ok(Progress::Pause) };
-        let tenants = plan.build_batch(tenant_count, memory, &self.runtime)?;
-        self.update_copies(owner, |copies| copies.extend(tenants));
+        let tenants = plan.build_batch(&input, tenant_count, memory)?;
+        self.update_table(owner, |table| table.extend(tenants));
         Ok(Progress::Continue)
     }
 
     /// Returns whether there were tenants of earlier builds.
-    fn remove_earlier_builds(&self, owner: &VectorCopy) -> bool {
+    fn remove_earlier_builds(&self, owner: &TenantIndexes) -> bool {
         let tenant_count = owner.published.load().len();
-        self.update_copies(owner, |copies| copies.retain(|_, copy| Arc::ptr_eq(&copy.batch.segments, &self.segments)));
+        self.update_table(owner, |table| table.retain(|_, index| Arc::ptr_eq(&index.batch.segments, &self.segments)));
         owner.published.load().len() < tenant_count
     }
 
-    fn update_copies(&self, owner: &VectorCopy, update: impl FnOnce(&mut TenantCopies)) {
+    fn update_table(&self, owner: &TenantIndexes, update: impl FnOnce(&mut TenantTable)) {
         // Cloning a table and freeing its batches take time, so neither happens under the lock of the schedule.
         let _update_guard = owner.update_lock.lock();
-        let earlier_copies = owner.published.load_full();
-        let mut copies = TenantCopies::clone(&earlier_copies);
-        update(&mut copies);
+        let earlier_table = owner.published.load_full();
+        let mut table = TenantTable::clone(&earlier_table);
+        update(&mut table);
         let _schedule = owner.schedule.lock();
         if !self.is_cancelled(owner) {
-            owner.published.store(Arc::new(copies));
+            owner.published.store(Arc::new(table));
         }
     }
 
-    fn is_cancelled(&self, owner: &VectorCopy) -> bool {
+    fn is_cancelled(&self, owner: &TenantIndexes) -> bool {
         owner.discard_count.load(Ordering::SeqCst) != self.discard_count
     }
 }

@@ -37,7 +37,7 @@ struct Node {
 impl Node {
     /// Creates a node that has one segment in each shard, and no copy yet.
     fn new(seed: u64, metric: Metric, mean: f32, memory_bytes: u64) -> Self {
-        let options = IndexOptions { max_memtable_rows: 256, min_copied_segment_rows: 500, ..IndexOptions::default() };
+        let options = IndexOptions { max_memtable_rows: 256, min_indexed_segment_rows: 500, ..IndexOptions::default() };
         let settings =
             CollectionSettings { shards: SHARD_COUNT, dimensions: DIMENSIONS as u32, metric, ..create_settings() };
         let mut host = Replica::new(seed, &options);
@@ -120,7 +120,7 @@ impl Node {
     }
 
     fn get_copy_bytes(&self) -> u64 {
-        self.host.runtime.memory.get_used_bytes(MemoryUse::VectorCopies)
+        self.host.runtime.memory.get_used_bytes(MemoryUse::TenantIndexes)
     }
 
     /// Compares searches of `views` with exact ones. Returns how many had other hits than a search without the copy.
@@ -166,7 +166,7 @@ fn searches_are_right_through_writes_merges_and_rebuilds() {
         let first_views = node.pin_views();
         node.apply_writes(300);
         node.run_maintenance(4);
-        assert_eq!(node.combined.get_vector_copy_status(), (COPIED_ROW_COUNT, false));
+        assert_eq!(node.combined.get_tenant_index_status(), (COPIED_ROW_COUNT, false));
         // The copy also has the rows that were deleted before its build.
         assert!(node.check_searches(&first_views) > 0, "the copy is unused");
         for shard in 0..SHARD_COUNT {
@@ -201,7 +201,7 @@ fn searches_of_chunks_are_right_beside_a_copy() {
     (0..SHARD_COUNT).for_each(|shard| node.rewrite_shard(shard));
     node.run_maintenance(4);
     node.apply_writes(100);
-    assert!(node.combined.get_vector_copy_status().0 > 0);
+    assert!(node.combined.get_tenant_index_status().0 > 0);
     node.check_searches(&node.pin_views());
 }
 
@@ -229,7 +229,7 @@ fn stored_masks_change_no_result() {
         let (shards, views): (Vec<ShardId>, Vec<&View>) = views.iter().map(|(shard, view)| (*shard, &**view)).unzip();
         node.combined.search_views(&shards, &views, query, |_| true).unwrap().unwrap()
     };
-    let all_memory = memory.charge(MemoryUse::VectorCopies, memory.get_share_bytes(MemoryUse::VectorCopies));
+    let all_memory = memory.charge(MemoryUse::TenantIndexes, memory.get_share_bytes(MemoryUse::TenantIndexes));
     let expected: Vec<_> = searches.iter().map(run_search).collect();
     drop(all_memory);
     assert_eq!(node.get_copy_bytes(), copy_bytes, "a mask was stored without memory");
@@ -244,13 +244,13 @@ fn copy_keeps_no_replaced_segment_and_may_lose_one_during_its_build() {
     let mut node = Node::new(3, Metric::Cosine, 0.0, 1 << 30);
     let build_memory = node.host.runtime.memory.charge(MemoryUse::Builds, 1 << 30);
     node.run_maintenance(5);
-    assert_eq!(node.combined.get_vector_copy_status(), (0, true));
+    assert_eq!(node.combined.get_tenant_index_status(), (0, true));
     node.apply_writes(100);
     node.rewrite_shard(1);
     assert!(node.pin_views().iter().all(|(_, view)| !view.has_lingering_files()));
     drop(build_memory);
     node.run_maintenance(1);
-    assert_eq!(node.combined.get_vector_copy_status(), (COPIED_ROW_COUNT, false));
+    assert_eq!(node.combined.get_tenant_index_status(), (COPIED_ROW_COUNT, false));
     assert!(node.check_searches(&node.pin_views()) > 0, "the copy is unused");
 }
 
@@ -258,16 +258,16 @@ fn copy_keeps_no_replaced_segment_and_may_lose_one_during_its_build() {
 fn copy_stays_within_its_memory_and_is_freed_by_a_suspension() {
     let mut node = Node::new(4, Metric::L2, 0.0, 24 << 20);
     node.run_maintenance(5);
-    assert_eq!(node.combined.get_vector_copy_status(), (COPIED_ROW_COUNT - u64::from(TENANT_SIZES[0]), false));
+    assert_eq!(node.combined.get_tenant_index_status(), (COPIED_ROW_COUNT - u64::from(TENANT_SIZES[0]), false));
     assert!((1..=(24 << 20) / 16).contains(&node.get_copy_bytes()));
     node.check_searches(&node.pin_views());
 
     let suspension = node.combined.suspend();
     node.run_maintenance(5);
-    assert_eq!((node.combined.get_vector_copy_status(), node.get_copy_bytes()), ((0, false), 0));
+    assert_eq!((node.combined.get_tenant_index_status(), node.get_copy_bytes()), ((0, false), 0));
     drop(suspension);
     node.run_maintenance(5);
     assert!(node.get_copy_bytes() > 0);
-    node.combined.start_maintenance(|| node.pin_views()[..1].to_vec());
+    node.combined.start_maintenance(Vec::new);
     assert_eq!(node.get_copy_bytes(), 0);
 }

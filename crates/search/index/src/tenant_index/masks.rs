@@ -43,7 +43,7 @@ impl PartVersion {
     }
 }
 
-/// Masks over the rows of a tenant's copy. Each part starts at a whole word.
+/// Masks over the offsets of a tenant's index. Each part starts at a whole word.
 pub(crate) struct StoredMask {
     /// By part. The words of a part without a version are 0.
     versions: Vec<Option<PartVersion>>,
@@ -51,7 +51,7 @@ pub(crate) struct StoredMask {
     pub words: Vec<u64>,
     /// With a filter, the rows whose stored metadata matches it.
     pub column_words: Vec<u64>,
-    /// With a filter, a superset of `words` in the order of the copy's lists. See [`RowLanes`].
+    /// With a filter, a superset of `words` in the order of the index's lists. See [`RowLanes`].
     pub lanes: Vec<u32>,
     _memory: Reservation,
 }
@@ -142,7 +142,7 @@ impl MaskStore {
         let [column_count, block_count] = if has_filter { [word_count, self.row_lanes.block_count] } else { [0; 2] };
         let byte_count = (word_count + column_count) * size_of::<u64>() + block_count * size_of::<u32>();
         Some(StoredMask {
-            _memory: self.budget.try_reserve(MemoryUse::VectorCopies, byte_count as u64).ok()?,
+            _memory: self.budget.try_reserve(MemoryUse::TenantIndexes, byte_count as u64).ok()?,
             versions: source.map_or_else(|| vec![None; self.parts.len()], |source| source.versions.clone()),
             words: source.map_or_else(|| vec![0; word_count], |source| source.words.clone()),
             column_words: source.map_or_else(|| vec![0; column_count], |source| source.column_words.clone()),
