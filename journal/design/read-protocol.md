@@ -76,6 +76,8 @@ A node that has all shards of a search gets the votes from a [shared probe](shar
 
 Each node scores with its own statistics and returns its best candidates with their term frequencies and lengths. A
 document that it left out scores at most `cutoff × max(idf / idf′) × max(1, avgdl / avgdl′)` under the summed statistics.
+Without boosts, a term adds at most `idf′`, so the bound spends the cutoff on the terms by descending `idf / idf′`. In a
+simulation with 10 nodes, that cut the second rounds on SciFact from 2.7% and on TweetSumm from 3.5% to none.
 If that is below the end of the window, the ranking is exact; otherwise that node searches again. A term whose
 local documents are all among the candidates is left out of the maximum, since no omitted document has it. In the prototype (4M
 documents, 30 nodes, window 50), 1.4% of searches needed this with 50 candidates per node, 5.2% with 16 and 18% with 8.
@@ -83,4 +85,7 @@ Cached cluster-wide statistics would have cut that to 0.76% with 8, but after 2M
 of 73% of them.
 
 A node's list length follows its binomial share of the window: the mean plus 3.5 standard deviations plus 2 for vectors
-(9 of 50 at 30 nodes), and three times that for keywords.
+(9 of 50 at 30 nodes), and three times that for keywords. From version 6, a node of a hybrid search lowers that factor to
+`1.5 + 1.5 × sqrt(16 / df)`, where `df` is its smallest document frequency, because its IDFs are then precise. The coordinator
+computes the same limit from the node's statistics, so no message changes. In the simulation with 30 nodes, this raised the searches
+with a second round from 158 to 174 of 12,000, and saved 9% of the keyword ranking's time.

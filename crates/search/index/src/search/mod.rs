@@ -17,6 +17,8 @@ mod options;
 mod passes;
 mod prefetching;
 mod query;
+mod rankings;
+mod row_selection;
 mod scanner;
 mod scope;
 mod ties;
@@ -25,7 +27,6 @@ use std::sync::LazyLock;
 
 use raftsearch_blockfile::ReadScope;
 use raftsearch_columns::DocumentFilter;
-use raftsearch_model::Filter;
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::{InstructionSet, VectorSpace};
@@ -41,16 +42,14 @@ pub use query::{
 pub use ties::find_tie_end;
 
 use crate::hashing::hash_term;
-use crate::length_sum::LengthSum;
 use crate::tenant_index::{TenantIndex, TenantTable};
 use crate::writer::check_vector;
 use crate::{IndexError, Result, View};
-use candidate_rows::CandidateRows;
 use extended::Matches;
 use lists::TermLists;
 use options::OptionRanker;
+use rankings::Rankers;
 use scope::Scopes;
-use ties::Ranking;
 
 static INSTRUCTION_SET: LazyLock<InstructionSet> = LazyLock::new(InstructionSet::detect);
 
@@ -144,87 +143,17 @@ impl<'a> SearchPlan<'a> {
         };
         let scans_vectors = tenant_index.is_none() && query.vector.as_ref().is_some_and(|query| !query.exact);
         disk_reads::load_scanned_blocks(&scopes, &term_hashes, compile_filter, scans_vectors);
-        scopes.compute_live_masks()?;
-        first_view_shards.map_or(Ok(()), |(shard_map, shards)| scopes.restrict_first_view(shard_map, shards))?;
-        if let Some(term) = &query.language_term {
-            language::restrict_to_language(&mut scopes, term)?;
-        }
-        if let (Some(filter), Some(_)) = (query.filter.as_ref().and_then(Filter::get_restriction), &query.keyword) {
-            document_filter::restrict_live_rows(&mut scopes, &DocumentFilter::new(filter, query.version))?;
-        }
-        if let Some(filter) = query.filter.as_ref().filter(|_| !scopes.scopes.is_empty()) {
-            match DocumentFilter::new(filter, query.version) {
-                DocumentFilter::Columns(compiled) => scopes.apply_filter(compiled, (filter, query.version))?,
-                filter => document_filter::apply_document_filter(&mut scopes, &filter)?,
-            }
-        }
-        let mut candidates = Candidates::default();
+        scopes.select_rows(query, first_view_shards)?;
         let mut lists = TermLists::find(&scopes, &term_hashes)?;
         let matches = match (extension, extended_views.first()) {
             (Some(extension), Some(view)) => Some(Matches::find(&scopes, query, extension, view.analyzer, &mut lists)?),
             _ => None,
         };
-        let matches = matches.as_ref();
-        let options = query.options.as_ref().map(|options| OptionRanker::new(&scopes, options, query));
-        let options = options.transpose()?;
+        let options = query.options.as_ref().map(|options| OptionRanker::new(&scopes, options, query)).transpose()?;
         if should_stop(0) {
-            return Ok(candidates);
+            return Ok(Candidates::default());
         }
-        let mut neighbors = Ranking::new(Vec::new());
-        if let (Some(vector_query), Some(space)) = (&query.vector, space) {
-            let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.eligible_masks) };
-            neighbors = match &options {
-                Some(options) => options.rank_by_vector(rows, vector_query.limit, |rows, limit| {
-                    let query = VectorQuery { limit, window: limit, ..vector_query.clone() };
-                    Ok(nearest::rank_documents(rows, space, &query)?)
-                })?,
-                None => nearest::rank_documents(rows, space, vector_query)?,
-            };
-        }
-        let mut all_scores = Vec::new();
-        if let Some(KeywordQuery { terms, limit, statistics }) = &query.keyword {
-            let visible_lengths = matches.and_then(|matches| matches.patterns.as_ref()?.get_visible_length());
-            let LengthSum { token_count, empty_row_count } = visible_lengths.unwrap_or(scopes.lengths);
-            candidates.statistics = Statistics {
-                document_count: scopes.document_count.saturating_sub(empty_row_count),
-                total_length: token_count,
-                document_frequencies: lists.count_documents(&scopes),
-            };
-            let joined_statistics = join.filter(|_| statistics.is_none()).map(|join| join(&candidates.statistics));
-            let statistics = statistics.as_ref().or(joined_statistics.as_ref()).unwrap_or(&candidates.statistics);
-            let bm25 = Bm25::new(statistics).with_frequency_unit(query.get_frequency_unit());
-            let rows = CandidateRows { scopes: &scopes, exact_masks: matches.map(|matches| &*matches.masks) };
-            let patterns = matches.and_then(|matches| matches.patterns.as_ref()).filter(|reader| !reader.is_plain());
-            if let Some(matches) = matches.filter(|_| query.sorts_by_keyword_score()) {
-                all_scores = keyword::score_all_rows(&matches.masks, &lists, patterns, &bm25)?;
-            } else {
-                let boosts = options.as_ref().and_then(|options| options.boosts.as_ref());
-                let rank = |rows: CandidateRows<'_>, limit| {
-                    let mut hits = INSTRUCTION_SET.vectorize(
-                        #[inline(always)]
-                        || keyword::rank_documents(rows, &lists, patterns, &bm25, boosts, limit),
-                    )?;
-                    if let Some((matches, masks)) = matches.zip(rows.exact_masks) {
-                        matches.append_unscored_rows(masks, &mut hits, terms.len(), limit)?;
-                    }
-                    Ok(hits)
-                };
-                let rank_with_options = |rows: CandidateRows<'_>, limit| match &options {
-                    Some(options) => options.rank_by_keyword(rows, limit, rank),
-                    None => rank(rows, limit),
-                };
-                let mut ranking = rank_with_options(rows, *limit)?;
-                if let Some(vector) = query.vector.as_ref().filter(|_| query.fuses_ties() && !query.has_groups()) {
-                    ties::add_shared_ties(&scopes, &mut ranking, &mut neighbors, vector.window, rank_with_options)?;
-                }
-                candidates.keyword = ranking.hits;
-            }
-        }
-        candidates.vector = neighbors.hits;
-        if let Some(matches) = matches {
-            candidates.summary =
-                Some(Box::new(matches.collect_summary(query.version, &all_scores, &candidates.vector)?));
-        }
-        Ok(candidates)
+        Rankers { query, scopes: &scopes, lists: &lists, matches: matches.as_ref(), options }
+            .compute_candidates(space, join)
     }
 }

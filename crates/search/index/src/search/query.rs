@@ -66,7 +66,8 @@ impl Query {
     /// coordinator's proof repeats this computation, so its result must not change within a version.
     pub fn compute_keyword_limit(&self, statistics: &Statistics) -> usize {
         let Some(keyword) = &self.keyword else { return 0 };
-        let is_provisional = self.version >= FormatVersion::V6 && keyword.statistics.is_none() && self.options.is_none();
+        let is_provisional =
+            self.version >= FormatVersion::V6 && keyword.statistics.is_none() && self.options.is_none();
         let Some(vector) = self.vector.as_ref().filter(|vector| is_provisional && vector.limit < vector.window) else {
             return keyword.limit;
         };

@@ -130,6 +130,7 @@ fn frequent_term_with_imprecise_idf_needs_no_second_round() {
         [rare, create_documents([0, 1, 0], 10, frequent_count), create_documents([0; 3], 10, 990 - frequent_count)]
     };
     let query = create_query(4, 2, false);
-    let parts = [search_node(0, &create_node(980).concat(), &query), search_node(1, &create_node(900).concat(), &query)];
+    let parts =
+        [search_node(0, &create_node(980).concat(), &query), search_node(1, &create_node(900).concat(), &query)];
     assert!(matches!(merge_parts(&parts, 4), Merge::Exact(_)));
 }

@@ -102,6 +102,11 @@ impl<'a> Matches<'a> {
         Ok(Self { eligible_masks, masks, patterns, scopes, extension })
     }
 
+    /// Returns the patterns, unless the frequencies of the stored lists are those that are scored.
+    pub fn get_patterns(&self) -> Option<&PatternReader<'a>> {
+        self.patterns.as_ref().filter(|reader| !reader.is_plain())
+    }
+
     fn iterate_masks<'m>(&'m self, masks: &'m [Vec<u64>]) -> impl Iterator<Item = (&'m Scope<'m>, &'m [u64])> {
         let masks = masks.iter().map(Vec::as_slice).take_while(|mask| !should_stop(mask.len()));
         self.scopes.scopes.iter().zip(masks)
