@@ -151,3 +151,27 @@ fn tickets_are_ranked_by_their_nearest_visible_vector_whatever_is_cached() {
         assert!(uncached.options.block_cache.get_statistics().batch_count > 0);
     }
 }
+
+#[test]
+fn a_search_reads_a_part_of_the_lists_in_few_batches() {
+    let generator = &mut Generator::new(1, 1);
+    let topics = Vec::from_iter((0..200).map(|_| draw_vector(generator, &[0.0; DIMENSIONS], 1.0)));
+    let mut replica = create_replica(Metric::Cosine, 4 << 20);
+    let create_put = |number| (create_key(TENANTS[0], number), create_ticket(generator, &topics, number, u32::MAX));
+    for (log_index, entry) in (1..).zip([Entry::Write((0..4 * TICKET_COUNT).map(create_put).collect()), Entry::Compact])
+    {
+        apply_entry(&mut replica.index, log_index, &entry);
+        replica.index.publish(log_index);
+    }
+    replica.finish_builds();
+    let cache = &replica.options.block_cache;
+    (0..2).for_each(|_| cache.update_hot_set());
+    let before = cache.get_statistics();
+    let query =
+        VectorQuery { vector: topics[4].clone(), limit: 10, window: 10, exact: false, hidden_fields: Vec::new() };
+    assert_eq!(search_tickets(&replica, &query, 1000).len(), 10);
+    let after = cache.get_statistics();
+    // The 48,000 chunks have 1.6 MB of lists.
+    let (batch_count, byte_count) = (after.batch_count - before.batch_count, after.loaded_bytes - before.loaded_bytes);
+    assert!((1..=6).contains(&batch_count) && byte_count < 1500 << 10, "{batch_count} batches of {byte_count} bytes");
+}

@@ -9,7 +9,8 @@ use super::calibration::{Calibration, RowLocation};
 use super::centroids::CentroidCodes;
 use super::clustering::{Assignment, ByteRows, cluster_rows};
 use super::{
-    BFloat16, BlockDetails, BlockDirectory, ListCounts, ListHeader, MAX_LIST_BLOCKS, PADDING_ROW, count_record_words,
+    BFloat16, BlockBody, BlockDetails, BlockDirectory, ListCounts, ListHeader, ListShape, MAX_LIST_BLOCKS, PADDING_ROW,
+    count_record_words,
 };
 use crate::kernels::{InstructionSet, LINE_BYTES, LaneBytes, SIGN_BLOCK_ROWS, SLICE_DIMENSIONS, SignSlice, pack_bits};
 use crate::space::{compute_dot_product, compute_squared_norm};
@@ -28,15 +29,15 @@ pub(crate) fn build_lists(
     instruction_set: InstructionSet,
     rows: &ByteRows,
     metric: Metric,
-    has_biases: bool,
+    shape: ListShape,
     output: &mut Vec<u8>,
 ) -> ListCounts {
     let row_count = rows.rows.len();
     let mean_rows = (LIST_ROWS_FACTOR * row_count.isqrt().isqrt()).min(MAX_MEAN_LIST_ROWS);
     let mut assignments = cluster_rows(instruction_set, rows, mean_rows);
     let lists = split_clusters(&mut assignments, mean_rows);
-    let mut encoder = ListEncoder::new(rows, &lists, has_biases);
-    let mut calibration = Calibration::new(rows, metric, has_biases);
+    let mut encoder = ListEncoder::new(rows, &lists, shape);
+    let mut calibration = Calibration::new(rows, metric, shape.has_biases);
     instruction_set.vectorize(
         #[inline(always)]
         || {
@@ -45,28 +46,55 @@ pub(crate) fn build_lists(
             }
         },
     );
-    let ListEncoder { mut header, centroids, gains, radii, biases, details, signs, penalties, records, .. } = encoder;
-    let directory =
-        BlockDirectory { header: &header, centroids: &centroids.lines, gains: &gains, radii: &radii, biases: &biases };
-    header.shares = instruction_set.vectorize(
+    let ListEncoder {
+        mut header,
+        centroids,
+        gains,
+        radii,
+        biases,
+        details,
+        signs,
+        penalties,
+        records,
+        block_lists,
+        ..
+    } = encoder;
+    let directory = BlockDirectory {
+        header: &header,
+        centroids: &centroids.lines,
+        gains: &gains,
+        radii: &radii,
+        biases: &biases,
+        block_lists: &block_lists,
+    };
+    let initial_shares;
+    [header.shares, initial_shares] = instruction_set.vectorize(
         #[inline(always)]
         || calibration.measure_shares(instruction_set, &directory),
     );
-    for part in [
+    let counts = ListCounts { list_count: lists.len() as u32, block_count: gains.len() as u32 };
+    output.reserve(counts.compute_length(shape));
+    let directory_parts: [&[u8]; _] = [
         bytes_of(&header),
         cast_slice(&centroids.lines),
         cast_slice(&gains),
         cast_slice(&radii),
         cast_slice(&biases),
         cast_slice(&details),
-        cast_slice(&signs),
-        cast_slice(&penalties),
-        cast_slice(&records),
-    ] {
+    ];
+    let other_parts: &[&[u8]] = match shape.is_contiguous {
+        true => &[cast_slice(&block_lists), bytes_of(&initial_shares)],
+        false => &[cast_slice(&signs), cast_slice(&penalties), cast_slice(&records)],
+    };
+    for part in directory_parts.iter().chain(other_parts) {
         output.extend_from_slice(part);
         output.resize(output.len().next_multiple_of(LINE_BYTES), 0);
     }
-    ListCounts { list_count: lists.len() as u32, block_count: gains.len() as u32 }
+    for (block, signs) in signs.chunks(rows.length / SLICE_DIMENSIONS).enumerate().take(block_lists.len()) {
+        let penalties = penalties.get(block).unwrap_or(&[0; SIGN_BLOCK_ROWS]);
+        BlockBody { signs, rows: &records.as_chunks().0[block], penalties }.append_to(output);
+    }
+    counts
 }
 
 /// Returns lists of at most twice `mean_rows` rows, rounded up to whole blocks, by descending length.
@@ -105,6 +133,8 @@ struct ListEncoder<'a> {
     signs: Vec<SignSlice>,
     penalties: Vec<LaneBytes>,
     records: Vec<u32>,
+    is_contiguous: bool,
+    block_lists: Vec<u32>,
     /// Scratch space: the current centroid in steps of its code, one vector, and the offsets of one block.
     centroid: Vec<f32>,
     vector: Vec<f32>,
@@ -112,7 +142,11 @@ struct ListEncoder<'a> {
 }
 
 impl<'a> ListEncoder<'a> {
-    fn new(source: &'a ByteRows, lists: &[&[Assignment]], has_biases: bool) -> Self {
+    fn new(
+        source: &'a ByteRows,
+        lists: &[&[Assignment]],
+        ListShape { has_biases, is_contiguous, .. }: ListShape,
+    ) -> Self {
         let count_blocks = |layer| lists.partition_point(|members| members.len() > layer * SIGN_BLOCK_ROWS) as u32;
         let header = ListHeader { layer_lengths: std::array::from_fn(count_blocks), ..Zeroable::zeroed() };
         let block_count = header.layer_lengths.iter().sum::<u32>() as usize;
@@ -128,6 +162,8 @@ impl<'a> ListEncoder<'a> {
             signs: vec![Zeroable::zeroed(); block_count * source.length / SLICE_DIMENSIONS],
             penalties: vec![Zeroable::zeroed(); biased_count],
             records: vec![PADDING_ROW; block_count * SIGN_BLOCK_ROWS * count_record_words(source.length)],
+            is_contiguous,
+            block_lists: Vec::new(),
             centroid: vec![0.0; source.length],
             vector: vec![0.0; source.length],
             offsets: vec![0.0; SIGN_BLOCK_ROWS * source.length],
@@ -156,6 +192,10 @@ impl<'a> ListEncoder<'a> {
         projections.sort_by(|left, right| right.squared_distance.total_cmp(&left.squared_distance));
         let mut block = list;
         for (members, layer_length) in projections.chunks(SIGN_BLOCK_ROWS).zip(self.header.layer_lengths) {
+            if self.is_contiguous {
+                block = self.block_lists.len();
+                self.block_lists.push(list as u32);
+            }
             self.compute_offsets(block, members);
             self.encode_offsets(block, members);
             if !self.biases.is_empty() {

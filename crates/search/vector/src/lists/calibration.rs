@@ -34,6 +34,9 @@ const WINDOW_RECALL: f32 = 0.95;
 /// Replaces [`PROMISED_RECALL`] for the rows as queries. Each is part of its own centroid, and so easier than a new query.
 const ROW_RECALL: f32 = 0.992;
 
+/// The two recalls of the table of only the rows, with which a search from the disk begins.
+const INITIAL_RECALLS: [f32; 2] = [0.97, 0.9];
+
 /// Below [`FIRST_RANK`], the share keeps falling as it does over this many levels above it, for as many halvings of the
 /// rank, and by no more than [`MIN_HALVING_RATIO`] for each.
 const EXTRAPOLATED_LEVELS: usize = 4;
@@ -147,23 +150,27 @@ impl<'a> Calibration<'a> {
         }
     }
 
-    /// Call it after all rows have been added.
+    /// Returns the table of both sets, and that of [`INITIAL_RECALLS`]. Call it after all rows have been added.
     #[inline(always)]
-    pub fn measure_shares(&self, instruction_set: InstructionSet, directory: &BlockDirectory<'_>) -> ShareTable {
+    pub fn measure_shares(&self, instruction_set: InstructionSet, directory: &BlockDirectory<'_>) -> [ShareTable; 2] {
         let best_rows = self.find_best_rows(instruction_set);
-        let offset_shares = self.measure_set(instruction_set, directory, &best_rows, 0);
-        offset_shares.merge(self.measure_set(instruction_set, directory, &best_rows, 1))
+        let [offset_shares] =
+            self.measure_set(instruction_set, directory, &best_rows, 0, [[PROMISED_RECALL, WINDOW_RECALL]]);
+        let row_recalls = [[ROW_RECALL, WINDOW_RECALL], INITIAL_RECALLS];
+        let [row_shares, initial_shares] = self.measure_set(instruction_set, directory, &best_rows, 1, row_recalls);
+        [offset_shares.merge(row_shares), initial_shares.merge(initial_shares)]
     }
 
-    /// Returns the shares for every other query from `first_query`.
+    /// Returns the shares for every other query from `first_query`, for each pair of `recalls`.
     #[inline(always)]
-    fn measure_set(
+    fn measure_set<const COUNT: usize>(
         &self,
         instruction_set: InstructionSet,
         directory: &BlockDirectory<'_>,
         BestRows { blocks: best_blocks, scores: best_scores }: &BestRows,
         first_query: usize,
-    ) -> ShareTable {
+        recalls: [[f32; 2]; COUNT],
+    ) -> [ShareTable; COUNT] {
         let mut deviations = Vec::with_capacity(self.queries.len() / 2);
         let (mut list_scores, mut priorities) = (Vec::new(), vec![0.0; directory.radii.len()]);
         let mut block_ranks: [Vec<u32>; LEVEL_COUNT] = Default::default();
@@ -184,17 +191,19 @@ impl<'a> Calibration<'a> {
                 ranks.push(rank);
             }
         }
-        let promised_recall = [PROMISED_RECALL, ROW_RECALL][first_query];
-        let [promised, window] = [promised_recall, WINDOW_RECALL].map(|recall| {
+        let quantile_index = (deviations.len() as f32 * PROMISED_RECALL) as usize;
+        let max_deviations = DEVIATION_SLACK * *deviations.select_nth_unstable_by(quantile_index, f32::total_cmp).1;
+        let mut find_shares = |recall: f32| {
             let mut max_rank = 0;
             block_ranks.each_mut().map(|ranks| {
                 max_rank = max_rank.max(*ranks.select_nth_unstable((deviations.len() as f32 * recall) as usize).1);
                 max_rank as f32 / priorities.len() as f32
             })
-        });
-        let quantile_index = (deviations.len() as f32 * PROMISED_RECALL) as usize;
-        let max_deviations = DEVIATION_SLACK * *deviations.select_nth_unstable_by(quantile_index, f32::total_cmp).1;
-        ShareTable { promised, window, max_deviations, min_share: 0.0 }
+        };
+        recalls.map(|recalls| {
+            let [promised, window] = recalls.map(&mut find_shares);
+            ShareTable { promised, window, max_deviations, min_share: 0.0 }
+        })
     }
 
     #[inline(always)]

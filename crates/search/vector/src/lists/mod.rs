@@ -20,19 +20,34 @@
 //!
 //! Each part is padded to a cache line. A bias is minus half of the squared norm of a residual; biases and penalties
 //! are stored only if scores depend on them. Rows without a vector are in no list.
+//!
+//! From format version 6, lists without low bits are *contiguous*: the blocks are in the order of their lists, and these
+//! parts replace the last three. A search from the disk reads only the bodies that it selects.
+//!
+//! ```text
+//! lists       for each block: the index of its list
+//! shares      one ShareTable, with which a search from the disk begins
+//! bodies      for each block: its signs, rows and penalties
+//! ```
 
+mod bodies;
 mod builder;
 mod calibration;
 mod centroids;
 mod clustering;
 mod priorities;
 
+use std::ops::Range;
+
+use bodies::BlockBody;
+pub(crate) use bodies::{BlockBodies, LaneRows, count_body_bytes};
 pub(crate) use builder::build_lists;
 use bytemuck::{Pod, Zeroable, cast_slice};
 use calibration::ShareTable;
 pub(crate) use clustering::ByteRows;
 pub(crate) use priorities::{CentroidQuery, PRIORITY_DEVIATIONS, uses_biases};
 use raftsearch_blockfile::{Corruption, Section};
+use raftsearch_model::FormatVersion;
 
 use crate::kernels::{
     BLOCK_ROWS, LINE_BYTES, LaneBytes, Line, SIGN_BLOCK_ROWS, SLICE_DIMENSIONS, SignSlice, count_centroid_lines,
@@ -73,6 +88,21 @@ pub(crate) fn stores_codes(version: u32, padded_dimensions: usize, row_count: us
     }
 }
 
+/// What determines the parts of lists, besides their counts.
+#[derive(Clone, Copy)]
+pub(crate) struct ListShape {
+    padded_dimensions: usize,
+    has_biases: bool,
+    is_contiguous: bool,
+}
+
+impl ListShape {
+    pub fn new(version: u32, padded_dimensions: usize, has_biases: bool) -> Self {
+        let is_contiguous = version >= FormatVersion::V6 as u32 && count_low_slices(padded_dimensions) == 0;
+        Self { padded_dimensions, has_biases, is_contiguous }
+    }
+}
+
 /// Returns the number of 32-bit words of one lane's record.
 fn count_record_words(padded_dimensions: usize) -> usize {
     1 + 2 * count_low_slices(padded_dimensions)
@@ -102,7 +132,7 @@ impl BFloat16 {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct ListHeader {
-    /// The number of blocks in each layer.
+    /// The number of blocks in each layer. Contiguous lists do not use it.
     layer_lengths: [u32; MAX_LIST_BLOCKS],
     pub shares: ShareTable,
 }
@@ -129,14 +159,24 @@ pub(crate) struct ListCounts {
 
 impl ListCounts {
     /// Returns the size of the lists in bytes.
-    pub fn compute_length(self, padded_dimensions: usize, has_biases: bool) -> usize {
-        let lengths = self.compute_part_lengths(padded_dimensions, has_biases);
-        lengths.iter().map(|length| length.next_multiple_of(LINE_BYTES)).sum()
+    pub fn compute_length(self, shape: ListShape) -> usize {
+        self.locate_bodies(shape).end
     }
 
-    /// Returns the size of each part in bytes, without its padding.
-    fn compute_part_lengths(self, padded_dimensions: usize, has_biases: bool) -> [usize; 9] {
+    /// Returns the byte range of the bodies in the lists, which they end. It is empty unless those are contiguous.
+    pub fn locate_bodies(self, shape: ListShape) -> Range<usize> {
+        let start = self.compute_part_lengths(shape).iter().map(|length| length.next_multiple_of(LINE_BYTES)).sum();
+        let body_count = if shape.is_contiguous { self.block_count as usize } else { 0 };
+        start..start + body_count * count_body_bytes(shape.padded_dimensions)
+    }
+
+    /// Returns the size of each part before the bodies in bytes, without its padding.
+    fn compute_part_lengths(
+        self,
+        ListShape { padded_dimensions, has_biases, is_contiguous }: ListShape,
+    ) -> [usize; 11] {
         let block_count = self.block_count as usize;
+        let jagged_count = if is_contiguous { 0 } else { block_count };
         let biased_count = if has_biases { block_count } else { 0 };
         [
             size_of::<ListHeader>(),
@@ -145,9 +185,11 @@ impl ListCounts {
             block_count * size_of::<BFloat16>(),
             biased_count * size_of::<BFloat16>(),
             block_count * size_of::<BlockDetails>(),
-            block_count * padded_dimensions / SLICE_DIMENSIONS * size_of::<SignSlice>(),
-            biased_count * size_of::<LaneBytes>(),
-            block_count * SIGN_BLOCK_ROWS * count_record_words(padded_dimensions) * size_of::<u32>(),
+            jagged_count * padded_dimensions / SLICE_DIMENSIONS * size_of::<SignSlice>(),
+            jagged_count.min(biased_count) * size_of::<LaneBytes>(),
+            jagged_count * SIGN_BLOCK_ROWS * count_record_words(padded_dimensions) * size_of::<u32>(),
+            (block_count - jagged_count) * size_of::<u32>(),
+            usize::from(is_contiguous) * size_of::<ShareTable>(),
         ]
     }
 }
@@ -160,6 +202,8 @@ pub(crate) struct BlockDirectory<'a> {
     gains: &'a [BFloat16],
     pub radii: &'a [BFloat16],
     biases: &'a [BFloat16],
+    /// Empty unless the lists are contiguous.
+    block_lists: &'a [u32],
 }
 
 /// The lists of one tenant in one segment. Their content has valid checksums, but may be arbitrary.
@@ -167,41 +211,75 @@ pub(crate) struct BlockDirectory<'a> {
 pub(crate) struct Lists<'a> {
     pub directory: BlockDirectory<'a>,
     pub details: &'a [BlockDetails],
+    /// The shares with which a search from the disk begins.
+    pub initial_shares: &'a ShareTable,
+    /// The bodies of contiguous lists until [`Self::read_bodies`]. The following arrays are empty while it is set.
+    pub bodies: Option<BlockBodies<'a>>,
     pub signs: &'a [SignSlice],
     pub penalties: &'a [LaneBytes],
     records: &'a [u32],
+    /// If those arrays each span all bodies, the number of [`SignSlice`] in a body. Otherwise 0.
+    pub body_length: u32,
 }
 
 impl<'a> Lists<'a> {
-    /// Reads the lists at `offset` of `section`.
-    pub fn read(
-        section: &'a Section,
-        offset: usize,
-        counts: ListCounts,
-        padded_dimensions: usize,
-        has_biases: bool,
-    ) -> Result<Self, Corruption> {
-        let word_count = counts.compute_length(padded_dimensions, has_biases) / size_of::<u32>();
+    /// Reads the lists at `offset` of `section`, without their bodies.
+    pub fn read(section: &'a Section, offset: usize, counts: ListCounts, shape: ListShape) -> Result<Self, Corruption> {
+        let (bodies_start, padded_dimensions) = (counts.locate_bodies(shape).start, shape.padded_dimensions);
+        let word_count = bodies_start / size_of::<u32>();
         let mut bytes: &[u8] = cast_slice(section.read_slice::<u32>(offset, word_count)?);
-        let [header, centroids, gains, radii, biases, details, signs, penalties, records] =
-            counts.compute_part_lengths(padded_dimensions, has_biases).map(|length| {
+        let [header, centroids, gains, radii, biases, details, signs, penalties, records, block_lists, shares] =
+            counts.compute_part_lengths(shape).map(|length| {
                 let part;
                 (part, bytes) = bytes.split_at(length.next_multiple_of(LINE_BYTES));
                 &part[..length]
             });
+        let header: &ListHeader = bytemuck::from_bytes(header);
         Ok(Self {
+            initial_shares: cast_slice(shares).first().unwrap_or(&header.shares),
             directory: BlockDirectory {
-                header: bytemuck::from_bytes(header),
+                header,
                 centroids: cast_slice(centroids),
                 gains: cast_slice(gains),
                 radii: cast_slice(radii),
                 biases: cast_slice(biases),
+                block_lists: cast_slice(block_lists),
             },
             details: cast_slice(details),
+            bodies: shape.is_contiguous.then_some(BlockBodies {
+                section,
+                offset: offset + bodies_start,
+                padded_dimensions,
+            }),
             signs: cast_slice(signs),
             penalties: cast_slice(penalties),
             records: cast_slice(records),
+            body_length: 0,
         })
+    }
+
+    /// Reads all bodies, so that a scan can borrow them instead of copying the selected ones.
+    pub fn read_bodies(self) -> Result<Self, Corruption> {
+        let Some(bodies) = self.bodies else { return Ok(self) };
+        let bytes = bodies.read_bytes(0..self.details.len())?;
+        Ok(Self {
+            bodies: None,
+            signs: cast_slice(bytes),
+            penalties: cast_slice(bytes),
+            records: cast_slice(bytes),
+            body_length: (count_body_bytes(bodies.padded_dimensions) / size_of::<SignSlice>()) as u32,
+            ..self
+        })
+    }
+
+    /// Returns the index of the records of `block` in units of a block's records, and that of its penalties.
+    #[inline(always)]
+    pub fn locate_block(&self, block: u32) -> (u32, usize) {
+        if self.body_length == 0 {
+            return (block, block as usize);
+        }
+        let offset = ((block as usize + 1) * self.body_length as usize - 1) * size_of::<SignSlice>();
+        ((offset / size_of::<LaneRows>()) as u32, (offset + size_of::<LaneRows>()) / size_of::<LaneBytes>())
     }
 
     /// Iterates over the row of each lane.

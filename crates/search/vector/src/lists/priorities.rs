@@ -105,7 +105,19 @@ impl BlockDirectory<'_> {
         priorities: &mut [f32],
     ) {
         let (radius_weight, mut layer_start, mut count) = (PRIORITY_DEVIATIONS * query.deviation, 0, 0);
-        for &length in &self.header.layer_lengths {
+        if let Some((lists @ [_, ..], last_list)) =
+            self.block_lists.get(first_block..).zip(list_scores.len().checked_sub(1))
+        {
+            let (gains, radii) = (&self.gains[first_block..][..lists.len()], &self.radii[first_block..][..lists.len()]);
+            // The gather has its own loop, so that the arithmetic is vectorized.
+            update_strided(priorities, lists.len(), stride, |_, index| {
+                list_scores[last_list.min(lists[index] as usize)]
+            });
+            update_strided(priorities, lists.len(), stride, |score, index| {
+                gains[index].to_f32() * score + radii[index].to_f32() * radius_weight
+            });
+        }
+        for &length in self.header.layer_lengths.iter().filter(|_| self.block_lists.is_empty()) {
             let layer_end = self.radii.len().min(layer_start + list_scores.len().min(length as usize));
             let block = first_block + count * stride;
             if block < layer_end && count < priorities.len() {

@@ -106,6 +106,11 @@ impl<'a> ByteStage<'a> {
         )
     }
 
+    /// Returns the number of survivors whose lower bounds reach `minimum`.
+    pub fn count_lower_bounds(&self, minimum: f32) -> usize {
+        self.lower_bounds.iter().filter(|&&bound| bound >= minimum).count()
+    }
+
     #[inline(always)]
     pub fn push_row(
         &mut self,

@@ -76,6 +76,10 @@ impl ListQuery {
         }
     }
 
+    pub fn get_padded_dimensions(&self) -> usize {
+        self.tables.len() * SLICE_DIMENSIONS
+    }
+
     pub fn count_low_slices(&self) -> usize {
         self.planes.len()
     }

@@ -128,7 +128,7 @@ impl<'a> ListRefinement<'_, 'a> {
     fn fill_batch<const WORDS: usize>(&self, batch: &mut Batch, range_index: usize, positions: &[u32]) {
         batch.range_index = range_index;
         batch.candidates.extend(positions.iter().map(|&position| self.scanner.blocks.get_row(position as usize)));
-        let records = self.ranges[range_index].lists.get_records::<WORDS>();
+        let records = self.scanner.get_records::<WORDS>(&self.ranges[range_index]);
         for candidate in batch.candidates.iter().take(PREFETCH_DISTANCE) {
             prefetch_record(records, candidate.lane);
         }
@@ -154,7 +154,7 @@ impl<'a> ListRefinement<'_, 'a> {
     ) -> Result<usize, SourceCorruption> {
         let range = &self.ranges[batch.range_index];
         let (records, query, rows) =
-            (range.lists.get_records::<WORDS>(), &self.queries[range.query_index], &range.rows);
+            (self.scanner.get_records::<WORDS>(range), &self.queries[range.query_index], &range.rows);
         let (reduction, threshold) =
             (self.margin_reduction * query.centroid_query.deviation, threshold.max(byte_stage.get_threshold()));
         let compute_correction = query.create_corrector::<WORDS>(reduction);

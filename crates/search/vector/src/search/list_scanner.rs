@@ -7,8 +7,10 @@ use raftsearch_runtime::should_stop;
 
 use super::list_query::ListQuery;
 use super::listed_range::ListedRange;
+use super::loaded_blocks::LoadedBlocks;
 use super::scanned_blocks::ScannedBlocks;
 use super::selection::{compute_sample_stride, find_cutoff};
+use super::source::SourceCorruption;
 use super::unscanned_sample::UnscannedSample;
 use crate::kernels::{
     BLOCK_ROWS, Candidates, InstructionSet, LINE_BYTES, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
@@ -16,7 +18,7 @@ use crate::kernels::{
 use crate::lists::{BlockDetails, Lists, PRIORITY_DEVIATIONS};
 
 /// How far ahead of the scan its blocks are prefetched.
-const PREFETCH_BYTES: usize = 8 << 10;
+pub(super) const PREFETCH_BYTES: usize = 8 << 10;
 
 /// The number of blocks between two calls of [`should_stop`].
 const STEP_BLOCKS: usize = 256;
@@ -40,6 +42,7 @@ pub(super) struct ListScanner {
     /// The selected blocks of all ranges with their priorities, and scratch space for those of one range.
     selected: Candidates,
     unordered: Candidates,
+    loaded: LoadedBlocks,
     pub blocks: ScannedBlocks,
     pub unscanned: UnscannedSample,
 }
@@ -56,6 +59,7 @@ impl ListScanner {
             priorities,
             selected,
             unordered,
+            loaded: LoadedBlocks::default(),
             blocks,
             unscanned: UnscannedSample::new(range_count),
         }
@@ -128,6 +132,27 @@ impl ListScanner {
         )
     }
 
+    /// Reads the selected blocks of contiguous lists, which must precede their scan. `tiers` has the result of
+    /// [`Self::select_blocks`] for each of `ranges`.
+    pub fn load_blocks(
+        &mut self,
+        ranges: &[ListedRange<'_>],
+        queries: &[ListQuery],
+        tiers: &[[Range<usize>; 2]],
+    ) -> Result<(), SourceCorruption> {
+        let selections = tiers.iter().map(|[first, others]| first.start..first.end.max(others.end));
+        self.loaded.load_blocks(self.instruction_set, ranges, queries, selections, self.selected.get_positions())
+    }
+
+    /// Returns the records of `range` by [`super::scanned_blocks::ScannedRow::lane`]. Each takes `WORDS` words.
+    #[inline(always)]
+    pub fn get_records<'s, const WORDS: usize>(&'s self, range: &ListedRange<'s>) -> &'s [[u32; WORDS]] {
+        match WORDS == 1 && range.lists.bodies.is_some() {
+            true => self.loaded.rows.as_flattened().as_chunks().0,
+            false => range.lists.get_records(),
+        }
+    }
+
     /// Scans the selected blocks of `range` at `indexes`, and starts loading those that follow them up to
     /// `prefetch_end`. `is_prefetched` tells whether the previous call has done so for `indexes`.
     pub fn scan_blocks(
@@ -147,12 +172,19 @@ impl ListScanner {
                 let (levels, min_level) = (&mut self.blocks.levels[start..], query.zero_level as u8);
                 // The constant length lets the compiler keep the tables of one slice in registers.
                 match query.tables[..] {
+                    _ if range.lists.bodies.is_some() => levels.copy_from_slice(&self.loaded.levels[indexes.clone()]),
                     [tables] => scan_signs(instruction_set, range, blocks, is_prefetched, &[tables], min_level, levels),
                     ref tables => scan_signs(instruction_set, range, blocks, is_prefetched, tables, min_level, levels),
                 }
-                self.append_formulas(range, query, indexes);
+                self.append_formulas(range, query, indexes.clone());
+                if range.lists.bodies.is_some() {
+                    self.blocks.list_blocks.truncate(start);
+                    self.blocks.list_blocks.extend(indexes.start as u32..indexes.end as u32);
+                } else if range.lists.body_length > 0 {
+                    self.blocks.list_blocks[start..].iter_mut().for_each(|it| *it = range.lists.locate_block(*it).0);
+                }
                 if range.form.uses_biases {
-                    self.apply_penalties(range, start);
+                    self.apply_penalties(range, start, indexes);
                 }
             },
         );
@@ -188,13 +220,17 @@ impl ListScanner {
         }
     }
 
-    /// Lowers the levels of the blocks from `start` by their rows' penalties.
+    /// Lowers the levels of the blocks from `start`, which are the selected ones at `indexes`, by their rows' penalties.
     #[inline(always)]
-    fn apply_penalties(&mut self, range: &ListedRange<'_>, start: usize) {
-        let ScannedBlocks { levels, weights, list_blocks, .. } = &mut self.blocks;
-        for ((levels, weight), &block) in levels[start..].iter_mut().zip(&weights[start..]).zip(&list_blocks[start..]) {
+    fn apply_penalties(&mut self, range: &ListedRange<'_>, start: usize, indexes: Range<usize>) {
+        let ScannedBlocks { levels, weights, .. } = &mut self.blocks;
+        let blocks = self.selected.get_positions()[indexes.clone()].iter().zip(indexes);
+        for ((levels, weight), (&block, index)) in levels[start..].iter_mut().zip(&weights[start..]).zip(blocks) {
             let factor = u32::from((256.0 * range.lists.details[block as usize].penalty_step.to_f32() / weight) as u16);
-            let penalties = range.lists.penalties[block as usize];
+            let penalties = match range.lists.bodies {
+                Some(_) => self.loaded.penalties[index],
+                None => range.lists.penalties[range.lists.locate_block(block).1],
+            };
             for (level, &penalty) in levels.iter_mut().zip(&penalties) {
                 let decrement = (((u32::from(penalty) << 8) * factor) >> 16) as u16;
                 *level = u16::from(*level).saturating_sub(decrement) as u8;
@@ -216,7 +252,8 @@ fn scan_signs(
     output: &mut [LaneBytes],
 ) {
     let (Lists { signs, details, penalties, .. }, uses_biases) = (range.lists, range.form.uses_biases);
-    let get_signs = |block: u32| &signs[block as usize * tables.len()..][..tables.len()];
+    let stride = if tables.len() == 1 { 1 } else { tables.len().max(range.lists.body_length as usize) };
+    let get_signs = |block: u32| &signs[block as usize * stride..][..tables.len()];
     let prefetch_details = |block: u32| {
         prefetch(details.as_ptr().wrapping_add(block as usize));
         prefetch(range.lists.directory.radii.as_ptr().wrapping_add(block as usize));
@@ -224,7 +261,7 @@ fn scan_signs(
             prefetch(lanes);
         }
         if uses_biases {
-            prefetch(penalties.as_ptr().wrapping_add(block as usize));
+            prefetch(penalties.as_ptr().wrapping_add(range.lists.locate_block(block).1));
         }
     };
     let distance = PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>()).min(blocks.len());
@@ -256,7 +293,7 @@ fn prefetch_signs(signs: &SignSlice) {
 /// Returns for each row the rounded mean of its slices' sums of table entries. Prefetches `later_signs` at the same
 /// pace.
 #[inline(always)]
-fn compute_levels(
+pub(super) fn compute_levels(
     instruction_set: InstructionSet,
     signs: &[SignSlice],
     tables: &[SignTables],

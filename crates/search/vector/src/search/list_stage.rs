@@ -6,6 +6,7 @@
 //! [`super::unscanned_sample`] expects too many hits in the other blocks.
 
 use std::convert::Infallible;
+use std::ops::Range;
 
 use raftsearch_runtime::should_stop;
 
@@ -59,6 +60,12 @@ const MIN_SHARE: f32 = 0.02;
 /// Without low bits, the scan takes most of the time. A first pass then scans this part of the share, and its threshold
 /// excludes the blocks of distant clusters.
 const FIRST_PASS_SHARE_FACTOR: f32 = 0.125;
+
+/// The calibration expects the hardest queries, and a search from the disk pays a read for each list. So it begins with
+/// [`Lists::initial_shares`], and at least the calibrated share divided by this, in two halves.
+const MAX_SHARE_DIVISOR: f32 = 8.0;
+/// It doubles that share, up to the calibrated one, while the last half has added this part of the best rows.
+const MAX_ADDED_SHARE: f32 = 0.125;
 
 /// The first round refines this many matching rows for each hit, and at least one for each this many blocks.
 const FIRST_ROWS_PER_HIT: usize = 3;
@@ -177,10 +184,15 @@ impl<'a> ListStage<'a> {
         let mut depth = Depth {
             rank_per_row: self.window_share / match_count as f32,
             selectivity: self.count_matches() as f32 / row_count as f32,
-            share_factor: if self.queries[0].count_low_slices() > 0 { 1.0 } else { FIRST_PASS_SHARE_FACTOR },
+            share_factor: match self.queries[0].count_low_slices() {
+                0 if self.uses_estimates => 0.5,
+                0 => FIRST_PASS_SHARE_FACTOR,
+                _ => 1.0,
+            },
         };
         let mut mask_selectivity = 1f32;
         while depth.share_factor.is_finite() && !should_stop(0) {
+            let best_rows = self.uses_estimates.then(|| self.count_best_rows(byte_stage));
             let (observed_selectivity, unscanned) = self.run_pass(depth, byte_stage)?;
             if self.ranges.iter().all(|range| range.cutoff == f32::NEG_INFINITY) {
                 break;
@@ -193,6 +205,11 @@ impl<'a> ListStage<'a> {
                 depth.share_factor /= ratio.sqrt();
             } else if depth.share_factor < 1.0 {
                 depth.share_factor = 1.0;
+            } else if let Some((minimum, count)) = best_rows
+                && depth.share_factor < MAX_SHARE_DIVISOR
+                && byte_stage.count_lower_bounds(minimum) as f32 > (1.0 + MAX_ADDED_SHARE) * count as f32
+            {
+                depth.share_factor *= 2.0;
             } else if let excess @ 1.0.. = self.estimate_missed_share(&unscanned, byte_stage) / MAX_MISSED_SHARE {
                 depth.share_factor *= excess.sqrt().clamp(SHARE_GROWTH[0], SHARE_GROWTH[1]);
             } else {
@@ -200,6 +217,13 @@ impl<'a> ListStage<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns an estimate that about half of the kept rows reach, and their number.
+    fn count_best_rows(&self, byte_stage: &mut ByteStage<'a>) -> (f32, usize) {
+        byte_stage.raise_threshold();
+        let minimum = byte_stage.compute_half_threshold();
+        (minimum, byte_stage.count_lower_bounds(minimum))
     }
 
     /// Returns the expected share of the promised hits in `unscanned`, or infinity if hits are missing.
@@ -263,7 +287,13 @@ impl<'a> ListStage<'a> {
                 [window.min(PROMISED_RANKS), window].map(|rank| rank as f32 * rank_per_row * range.row_count as f32);
             let share = range.lists.directory.header.shares.compute_share(promised_rank, window_rank);
             let raised_share = share + SHARE_EXCESS_FACTOR * (share - MAX_UNRAISED_SHARE).max(0.0);
-            (raised_share.clamp(MIN_SHARE, 1.0) * share_factor).min(1.0)
+            let share = raised_share.clamp(MIN_SHARE, 1.0);
+            if !self.uses_estimates {
+                return (share * share_factor).min(1.0);
+            }
+            let initial_share = range.lists.initial_shares.compute_share(promised_rank, window_rank);
+            let max_share = (share * (share_factor / MAX_SHARE_DIVISOR).max(1.0)).min(1.0);
+            (initial_share.max(share / MAX_SHARE_DIVISOR) * share_factor).min(max_share)
         };
         let shares: Vec<f32> = self.ranges.iter().map(compute_share).collect();
         let count_blocks =
@@ -271,19 +301,30 @@ impl<'a> ListStage<'a> {
         let block_count: usize = self.ranges.iter().zip(&shares).map(count_blocks).sum();
         let margin = SIGN_MARGINS.interpolate(window) * get_code_model(CodeWidth::OneBit).error;
         let mut scanner = ListScanner::new(instruction_set, margin, self.ranges.len(), block_count + block_count / 4);
-        let mut later_tiers = Vec::with_capacity(shares.len());
+        let mut tiers = Vec::with_capacity(shares.len());
+        // Unread bodies are scanned after the selection of all blocks, so that they are read together.
+        let has_bodies = self.ranges.iter().any(|range| range.lists.bodies.is_some());
+        let scan_first_tier = |scanner: &mut ListScanner, range: &ListedRange<'_>, [tier, _]: &[Range<usize>; 2]| {
+            scanner.scan_blocks(range, &self.queries[range.query_index], tier.clone(), tier.end, false);
+        };
         for (index, share) in shares.into_iter().enumerate() {
             let range = &mut self.ranges[index];
             if should_stop(range.lists.details.len()) {
                 return Ok((selectivity, scanner.unscanned));
             }
             let query = &self.queries[range.query_index];
-            let [first_tier, other_tiers] = scanner.select_blocks(range, query, share, byte_stage.get_threshold());
+            tiers.push(scanner.select_blocks(range, query, share, byte_stage.get_threshold()));
             self.ranges.get(index + 1).inspect(|next| next.lists.directory.prefetch_start());
-            scanner.scan_blocks(&self.ranges[index], query, first_tier.clone(), first_tier.end, false);
-            self.row_count += (first_tier.len() + other_tiers.len()) * SIGN_BLOCK_ROWS;
-            later_tiers.push(other_tiers);
+            if !has_bodies {
+                scan_first_tier(&mut scanner, &self.ranges[index], &tiers[index]);
+            }
         }
+        if has_bodies {
+            scanner.load_blocks(&self.ranges, &self.queries, &tiers)?;
+            self.ranges.iter().zip(&tiers).for_each(|(range, tiers)| scan_first_tier(&mut scanner, range, tiers));
+        }
+        self.row_count += tiers.as_flattened().iter().map(|tier| tier.len() * SIGN_BLOCK_ROWS).sum::<usize>();
+        let later_tiers = Vec::from_iter(tiers.into_iter().map(|[_, other_tiers]| other_tiers));
 
         let low_bit_margin = LOW_BIT_MARGINS.interpolate(window) * get_code_model(CodeWidth::TwoBits).error;
         let refinement = ListRefinement {

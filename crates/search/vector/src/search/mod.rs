@@ -9,6 +9,7 @@ mod list_refinement;
 mod list_scanner;
 mod list_stage;
 mod listed_range;
+mod loaded_blocks;
 mod margins;
 mod query;
 mod reranking;
@@ -391,6 +392,7 @@ impl<'a> VectorSearch<'a> {
         }
         let rows = MatchingRows { source, first_row, rows, kind, mask, norms, form_index };
         let Some(lists) = lists else { return rows.push_all_rows(byte_stage) };
+        let lists = if self.uses_estimates { lists } else { source.tag_error(lists.read_bodies())? };
         self.list_stage.push_range(rows, lists, (partition_end - first_row) as usize, byte_stage);
         Ok(())
     }

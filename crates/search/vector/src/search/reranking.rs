@@ -6,21 +6,22 @@
 use raftsearch_runtime::{HashSet, should_stop};
 
 use super::margins::PROMISED_RANKS;
-use super::selection::count_promising_candidates;
 use super::{VectorHit, VectorSearch};
 use crate::space::VectorSpace;
 
 /// A document is read if this many standard deviations let its estimate reach the last of the [`PROMISED_RANKS`]. The
 /// error of a code is the same for similar queries, so under dot, one unlucky row would be missing from all their results.
-const PROMISED_MARGIN: f64 = 2.6;
+const PROMISED_MARGIN: f64 = 2.5;
 /// The same for the last hit. Most hits are far above it.
-const LAST_HIT_MARGIN: f64 = 1.3;
+const LAST_HIT_MARGIN: f64 = 1.0;
 /// A round waits for the disk, which costs as much as reading this many more documents.
 const MIN_ROUND_LENGTH: usize = 24;
+/// The first round has this many documents for each hit, and each further one is this many times as long.
+const ROUND_FACTOR: usize = 2;
 /// The first pass keeps the estimates of this many times the rows of the first round.
 const FIRST_POOL_FACTOR: usize = 2;
-/// Each further round and each further pass is this many times as long as the previous one.
-const GROWTH_FACTOR: usize = 4;
+/// Each further pass keeps this many times as many.
+const POOL_GROWTH_FACTOR: usize = 4;
 
 /// An estimate of the score of a row.
 #[derive(Clone, Copy, Debug)]
@@ -120,12 +121,12 @@ impl<'a> DocumentRanking<'a> {
             self.hits.sort_by(|left, right| right.score.total_cmp(&left.score));
             let last_score = self.get_score(self.limit);
             self.hits.truncate(self.hits.partition_point(|hit| hit.score >= last_score));
-            round_length = round_length.saturating_mul(GROWTH_FACTOR);
+            round_length = round_length.saturating_mul(ROUND_FACTOR);
         }
         // Damaged codes may yield any threshold, but the pool of the longest pass has every row.
         let next_length = self.pool_length.filter(|&length| length < u32::MAX as usize);
         let is_incomplete = self.get_score(self.limit) < threshold;
-        self.pool_length = next_length.filter(|_| is_incomplete).map(|length| length * GROWTH_FACTOR);
+        self.pool_length = next_length.filter(|_| is_incomplete).map(|length| length * POOL_GROWTH_FACTOR);
         self.window = self.window.saturating_mul(2);
         Ok(())
     }
@@ -144,5 +145,5 @@ impl<'a> DocumentRanking<'a> {
 }
 
 fn count_first_documents(limit: usize) -> usize {
-    count_promising_candidates(limit).max(MIN_ROUND_LENGTH)
+    (ROUND_FACTOR * limit).max(MIN_ROUND_LENGTH)
 }

@@ -18,7 +18,7 @@ const UNCONDITIONAL_LANES: usize = 4;
 /// What the refinement needs of a scanned row.
 #[derive(Clone, Copy)]
 pub(super) struct ScannedRow {
-    /// The index among the lanes of its lists.
+    /// Its lane plus [`SIGN_BLOCK_ROWS`] times its element of [`ScannedBlocks::list_blocks`].
     pub lane: u32,
     pub bound: f32,
     /// What one level adds to the bound.
@@ -31,7 +31,7 @@ pub(super) struct ScannedBlocks {
     pub levels: Vec<LaneBytes>,
     pub offsets: Vec<f32>,
     pub weights: Vec<f32>,
-    /// The index in the block's lists.
+    /// The index of the block's records, in units of a block's records.
     pub list_blocks: Vec<u32>,
     /// The lanes that have a row and have not been taken.
     pub remaining_lanes: Vec<u32>,

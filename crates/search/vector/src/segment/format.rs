@@ -7,7 +7,7 @@ use raftsearch_model::{FormatVersion, Metric};
 
 use super::version_1;
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES};
-use crate::lists::{ListCounts, MIN_LISTED_VECTORS, stores_codes};
+use crate::lists::{ListCounts, ListShape, MIN_LISTED_VECTORS, stores_codes};
 use crate::space::VectorSpace;
 
 /// The number of rows in each group except the last.
@@ -136,6 +136,7 @@ pub(super) struct ListLocation {
     pub rows: Range<u32>,
     pub offset: usize,
     pub record: ListRecord,
+    pub shape: ListShape,
     /// The number of blocks without codes in this and all earlier partitions.
     pub omitted_block_count: usize,
 }
@@ -166,11 +167,18 @@ impl Layout {
                 if !stores_codes(footer.version, space.padded_dimensions, rows.len()) {
                     omitted_block_count += get_inner_blocks(&rows).len();
                 }
-                list_locations.push(ListLocation { rows: start_row..end_row, offset, record, omitted_block_count });
                 let has_biases = PartitionKind::decode(record.kind_tag).has_biases(space.metric);
+                let shape = ListShape::new(footer.version, space.padded_dimensions, has_biases);
+                list_locations.push(ListLocation {
+                    rows: start_row..end_row,
+                    offset,
+                    record,
+                    shape,
+                    omitted_block_count,
+                });
                 let length = match is_version_1 {
                     true => version_1::compute_list_length(record.counts, space.padded_dimensions, has_biases),
-                    false => record.counts.compute_length(space.padded_dimensions, has_biases),
+                    false => record.counts.compute_length(shape),
                 };
                 offset = (offset + length).min(usize::MAX / 2);
             }

@@ -16,7 +16,8 @@
 //! Byte rows and vectors are interleaved so that the writer can stream both. Codes are contiguous for the scan. A
 //! space that is not quantized has no byte rows, codes or norms.
 //!
-//! Format versions 1 and 2 differ only in their lists. A section of version 1 is written without any.
+//! Format versions 1 and 2 differ only in their lists. A section of version 1 is written without any. Above 128
+//! dimensions, versions 4 and 5 omit no codes, and version 6 has contiguous lists.
 
 mod format;
 mod reader;

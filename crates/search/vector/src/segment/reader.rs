@@ -85,6 +85,10 @@ impl SegmentVectors {
                 .set_priority(Priority::Elevated);
             section.slice(layout.one_bit_codes, layout.norms - layout.one_bit_codes)?.set_priority(Priority::Medium);
         }
+        for location in layout.list_locations.iter().filter(|_| version >= FormatVersion::V6) {
+            let bodies = location.record.counts.locate_bodies(location.shape);
+            section.slice(location.offset + bodies.start, bodies.len())?.set_priority(Priority::Elevated);
+        }
         let only_kind = (partitions.len() == 1).then(|| PartitionKind::decode(partitions[0].kind_tag));
         Ok(Self { section, space, layout, row_count: footer.row_count, version, only_kind, partitions })
     }
@@ -246,8 +250,7 @@ impl SegmentVectors {
     pub(crate) fn read_lists(&self, row: u32) -> Result<(u32, PartitionKind, Option<Lists<'_>>), Corruption> {
         let location = self.locate_lists(row);
         let kind = PartitionKind::decode(location.record.kind_tag);
-        let (length, has_biases) = (self.space.padded_dimensions, kind.has_biases(self.space.metric));
-        let read_lists = || Lists::read(&self.section, location.offset, location.record.counts, length, has_biases);
+        let read_lists = || Lists::read(&self.section, location.offset, location.record.counts, location.shape);
         Ok((location.rows.start, kind, (self.version > FormatVersion::V1).then(read_lists).transpose()?))
     }
 

@@ -11,7 +11,7 @@ use super::format::{
 };
 use crate::encoding::{ABSENT_BYTE, encode_byte_row, encode_code, prepare_vector};
 use crate::kernels::{BLOCK_ROWS, CodeWidth, LINE_BYTES, Line};
-use crate::lists::{ByteRows, MIN_LISTED_VECTORS, build_lists, stores_codes};
+use crate::lists::{ByteRows, ListShape, MIN_LISTED_VECTORS, build_lists, stores_codes};
 use crate::rotation::rotate_vector;
 use crate::space::{ABSENT_COMPONENT, VectorSpace, compute_squared_norm};
 
@@ -150,8 +150,8 @@ impl SegmentVectorsWriter {
             if self.row_count.is_multiple_of(GROUP_ROWS) { self.write_group(output) } else { Ok(()) }
         })?;
         if let Some((kind, rows)) = listed {
-            let has_biases = kind.has_biases(self.space.metric);
-            let counts = build_lists(space.instruction_set, &rows, space.metric, has_biases, &mut self.lists);
+            let shape = ListShape::new(self.version as u32, space.padded_dimensions, kind.has_biases(space.metric));
+            let counts = build_lists(space.instruction_set, &rows, space.metric, shape, &mut self.lists);
             self.list_records.push(ListRecord { kind_tag: kind.encode(), counts });
             if !has_codes {
                 self.omitted_block_count += get_inner_blocks(&(first_row..self.row_count)).len();

@@ -1,6 +1,6 @@
 //! The ranking of segments that exceed the memory, against brute force.
 
-use raftsearch_model::Metric;
+use raftsearch_model::{FormatVersion, Metric};
 use raftsearch_vector::{InstructionSet, VectorSpace};
 use rand::Rng;
 
@@ -38,6 +38,17 @@ fn recall_holds_for_every_distribution_metric_and_selectivity() {
             println!("{distribution:?}, {metric:?}: recalls and scored documents {results:.3?}");
             assert!(results.iter().all(|&(recall, _)| recall >= 0.97), "{distribution:?}, {metric:?}: {results:?}");
         }
+    }
+}
+
+#[test]
+fn recall_holds_with_the_lists_of_version_5() {
+    let mut generator = Generator::new(Distribution::Clustered, DIMENSIONS, 9);
+    let rows = generator.generate_rows(8000);
+    for metric in ALL_METRICS {
+        let fixture =
+            Fixture::create_versioned(VectorSpace::new(DIMENSIONS, metric), FormatVersion::V5, rows.clone(), 5000);
+        assert!(measure_searches(&fixture, &mut generator, 10, &[true; 8000]).0 >= 0.97, "{metric:?}");
     }
 }
 

@@ -54,8 +54,12 @@ pub struct Request<'a> {
 
 impl Fixture {
     pub fn new(space: VectorSpace, rows: Vec<Row>, tenant_size: usize) -> Self {
+        Self::create_versioned(space, FormatVersion::LATEST, rows, tenant_size)
+    }
+
+    pub fn create_versioned(space: VectorSpace, version: FormatVersion, rows: Vec<Row>, tenant_size: usize) -> Self {
         let (segment_rows, memtable_rows) = rows.split_at(rows.len() * 3 / 4);
-        let section = Section::from_bytes(write_section(space, segment_rows, tenant_size));
+        let section = Section::from_bytes(write_versioned_section(space, version, segment_rows, tenant_size));
         let memtable = MemtableVectors::new(space);
         for (index, row) in memtable_rows.iter().enumerate() {
             assert_eq!(memtable.push_row(row.as_deref().map(Into::into)) as usize, index);

@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use raftsearch_blockfile::{Corruption, Section};
 use raftsearch_model::{FormatVersion, Metric};
-use raftsearch_vector::{InstructionSet, SegmentVectors, VectorSearch, VectorSpace};
+use raftsearch_vector::{DocumentRanking, InstructionSet, SegmentVectors, VectorHit, VectorSearch, VectorSpace};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::distributions::{Distribution, Generator};
@@ -63,6 +63,19 @@ fn a_large_tenant_of_version_1_is_stored_like_small_tenants() {
 }
 
 #[test]
+fn long_vectors_have_the_same_lists_on_every_cpu() {
+    let hash_section = |instruction_set, version| {
+        let space = VectorSpace::new(129, Metric::L2).with_instruction_set(instruction_set);
+        xxh3_64(&write_versioned_section(space, version, &generate_sample_rows(space, 500..4700), 4150))
+    };
+    let latest_hash = hash_section(InstructionSet::detect(), FormatVersion::LATEST);
+    for instruction_set in InstructionSet::iterate_supported() {
+        assert_eq!(hash_section(instruction_set, FormatVersion::V5), 227859027650556818, "{instruction_set}");
+        assert_eq!(hash_section(instruction_set, FormatVersion::LATEST), latest_hash, "{instruction_set}");
+    }
+}
+
+#[test]
 fn a_section_of_another_version_or_space_is_refused() {
     let space = VectorSpace::new(64, Metric::L2);
     let mut bytes = write_sample_section(space);
@@ -76,7 +89,7 @@ fn a_section_of_another_version_or_space_is_refused() {
     );
 }
 
-/// Opens `bytes`, reads every row and searches it in both modes.
+/// Opens `bytes`, reads every row and searches it in each mode.
 fn read_section(space: VectorSpace, bytes: &[u8]) -> Result<(), Corruption> {
     let segment = SegmentVectors::open(space, Section::from_bytes(bytes))?;
     let row_count = segment.get_row_count();
@@ -89,6 +102,17 @@ fn read_section(space: VectorSpace, bytes: &[u8]) -> Result<(), Corruption> {
         search.add_segment(0, &segment, 0..row_count, None).map_err(|error| error.corruption)?;
         assert!(search.finish().map_err(|error| error.corruption)?.iter().all(|hit| hit.row < row_count));
     }
+    let mut ranking = DocumentRanking::new(space, &query, 10, (10, 1.0), 1);
+    while let Some(mut search) = ranking.begin_pass() {
+        search.add_segment(0, &segment, 0..row_count, None).map_err(|error| error.corruption)?;
+        let estimates = search.finish_with_estimates().map_err(|error| error.corruption)?;
+        assert!(estimates.rows.iter().all(|estimate| estimate.row < row_count));
+        let score_hit = |hit: &mut VectorHit| {
+            hit.score = space.compute_scores(&query, segment.get_vector(hit.row)?).fold(hit.score, f64::max);
+            Ok(())
+        };
+        ranking.score_documents(estimates, |hits| hits.iter_mut().try_for_each(score_hit))?;
+    }
     Ok(())
 }
 
@@ -98,8 +122,8 @@ static SAMPLE_SECTIONS: LazyLock<Vec<(VectorSpace, Vec<u8>)>> = LazyLock::new(||
             let space = VectorSpace::new(dimensions, metric);
             (space, write_sample_section(space))
         });
-    let listed = [Metric::Cosine, Metric::L2].map(|metric| {
-        let space = VectorSpace::new(17, metric);
+    let listed = [(17, Metric::Cosine), (17, Metric::L2), (129, Metric::L2)].map(|(dimensions, metric)| {
+        let space = VectorSpace::new(dimensions, metric);
         (space, write_section(space, &generate_sample_rows(space, 500..4700), 4150))
     });
     small.into_iter().chain(listed).collect()

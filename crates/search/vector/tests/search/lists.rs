@@ -68,6 +68,15 @@ fn recall_holds_at_many_dimensions() {
     check_recall(200, 6000);
 }
 
+/// So many blocks are selected that they take several batches and tiers.
+#[test]
+fn a_long_scan_of_contiguous_lists_finds_the_best_rows() {
+    let mut generator = Generator::new(Distribution::Uniform, 129, 16);
+    let fixture = Fixture::new(VectorSpace::new(129, Metric::L2), generator.generate_rows(120_000), 120_000);
+    let (recall, row_count) = measure_searches(&fixture, &mut generator, 10, &vec![true; 120_000]);
+    assert!(recall >= 0.95 && row_count > 80_000, "recall {recall}, {row_count} rows");
+}
+
 #[test]
 fn clustered_rows_are_found_in_few_lists() {
     let mut generator = Generator::new(Distribution::Clustered, 64, 5);
