@@ -36,6 +36,9 @@ const HIGH_BACKLOG_MEMTABLES: u64 = 24;
 /// A node with many shards up to this size searches them through a [`crate::CombinedIndex`], so eager merges gain nothing.
 pub(crate) const MAX_SMALL_SHARD_ROWS: u64 = 16 << 10;
 const SMALL_SHARD_RATIO: u64 = 4;
+/// Under `tenant` routing, a search visits few shards, however many there are. From format version 6, their merges are
+/// at most this eager. See `journal/design/contiguous-lists.md`.
+const TENANT_ROUTING_RATIO: u64 = 4;
 /// It counts no stop words and parts, so only [`IndexOptions::max_posting_bytes`] bounds the size of the postings.
 const MAX_SEGMENT_TOKENS: u64 = 128 << 20;
 const MAX_SEGMENT_VECTOR_BYTES: u32 = 2 << 30;
@@ -186,6 +189,7 @@ pub(crate) struct Policy {
     /// Each chunk vector counts as a row.
     max_segment_rows: u32,
     incremental_ratio: u64,
+    has_tenant_routing: bool,
     min_compressed_tokens: u64,
 }
 
@@ -204,6 +208,7 @@ impl Policy {
                 .clamp(*MEMTABLE_BYTES.start(), *MEMTABLE_BYTES.end()),
             max_segment_rows: (MAX_SEGMENT_VECTOR_BYTES / 4 / settings.dimensions.max(1)).min(MAX_SEGMENT_ROWS),
             incremental_ratio: shard_count.isqrt().clamp(2, 24).into(),
+            has_tenant_routing: !settings.routing.is_hash(),
             min_compressed_tokens: options.min_compressed_tokens,
         }
     }
@@ -293,11 +298,14 @@ impl Policy {
     }
 
     /// Returns the newest segments that are merged. The range has one segment if there is nothing to merge.
-    pub fn select_merge(&self, sizes: &[Size], mode: MergeMode) -> Range<usize> {
+    pub fn select_merge(&self, sizes: &[Size], mode: MergeMode, version: FormatVersion) -> Range<usize> {
         let is_small = sizes.iter().map(|size| u64::from(size.live_rows)).sum::<u64>() <= MAX_SMALL_SHARD_ROWS;
         let (numerator, denominator) = match mode {
             MergeMode::Bulk => (1, 11),
             MergeMode::Incremental if is_small => (self.incremental_ratio.min(SMALL_SHARD_RATIO), 1),
+            MergeMode::Incremental if self.has_tenant_routing && version >= FormatVersion::V6 => {
+                (self.incremental_ratio.min(TENANT_ROUTING_RATIO), 1)
+            }
             MergeMode::Incremental => (self.incremental_ratio, 1),
             MergeMode::Compaction => (32, 1),
         };
@@ -330,6 +338,7 @@ mod tests {
             memtable_bytes: 16 << 20,
             max_segment_rows: 100_000,
             incremental_ratio: 3,
+            has_tenant_routing: false,
             min_compressed_tokens: 1 << 20,
         }
     }
@@ -354,10 +363,20 @@ mod tests {
     #[test]
     fn chunk_vectors_count_toward_the_segment_limit_and_the_garbage() {
         let (policy, mut size) = (create_policy(), Size { live_slots: 60_000, ..create_size(100) });
-        assert_eq!(policy.select_merge(&[create_size(100); 2], MergeMode::Compaction), 0..2);
-        assert_eq!(policy.select_merge(&[size; 2], MergeMode::Compaction), 1..2);
+        assert_eq!(policy.select_merge(&[create_size(100); 2], MergeMode::Compaction, FormatVersion::LATEST), 0..2);
+        assert_eq!(policy.select_merge(&[size; 2], MergeMode::Compaction, FormatVersion::LATEST), 1..2);
         (0..30).for_each(|_| size.record_deletion(70, 600));
         assert!(policy.needs_rewrite(&size));
+    }
+
+    #[test]
+    fn many_shards_merge_less_eagerly_under_tenant_routing_from_version_6() {
+        let select_merge = |has_tenant_routing, version| {
+            let policy = Policy { incremental_ratio: 18, has_tenant_routing, ..create_policy() };
+            policy.select_merge(&[20_000, 1500, 128].map(create_size), MergeMode::Incremental, version)
+        };
+        assert_eq!([select_merge(false, FormatVersion::V6), select_merge(true, FormatVersion::V5)], [0..3, 0..3]);
+        assert_eq!(select_merge(true, FormatVersion::V6), 2..3);
     }
 
     #[test]

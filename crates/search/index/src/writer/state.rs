@@ -416,7 +416,7 @@ impl State {
     }
 
     fn select_merge(&self, mode: MergeMode) -> Range<usize> {
-        self.policy.select_merge(&self.list_sizes(), mode)
+        self.policy.select_merge(&self.list_sizes(), mode, self.builder.format_version)
     }
 
     fn list_sizes(&self) -> Vec<Size> {
