@@ -236,7 +236,7 @@ impl SegmentJob {
     /// The index is disposable, so a build that does not fit the memory budget fails.
     fn build_segment(&self, inputs: &[Snapshot]) -> crate::Result<Option<crate::build::BuiltSegment>> {
         let memory = &self.builder.directory.runtime.memory;
-        let estimates = inputs.iter().map(|input| Ok(self.builder.estimate_memory(input, 1)?.total_bytes));
+        let estimates = inputs.iter().map(|input| Ok(self.builder.estimate_memory(input, 1)?.get_total_bytes()));
         let (byte_count, max_bytes) =
             (estimates.sum::<crate::Result<u64>>()?, memory.get_share_bytes(MemoryUse::Builds));
         let reservation =

@@ -289,10 +289,10 @@ impl BuildJob {
             Err(corruption) => return report_corruption(&state, corruption),
         };
         // Small builds, one for each thread, take a quarter of the share without waiting for large ones.
-        let memory = if step.memory.total_bytes <= share_bytes / 4 / runtime.tasks.get_parallelism() as u64 {
-            Ok(runtime.memory.charge(MemoryUse::Builds, step.memory.total_bytes))
+        let memory = if step.memory.get_total_bytes() <= share_bytes / 4 / runtime.tasks.get_parallelism() as u64 {
+            Ok(runtime.memory.charge(MemoryUse::Builds, step.memory.get_total_bytes()))
         } else {
-            runtime.memory.try_reserve(MemoryUse::Builds, step.memory.total_bytes)
+            runtime.memory.try_reserve(MemoryUse::Builds, step.memory.get_total_bytes())
         };
         let Ok(memory) = memory else { return self.wait_for_admission(runtime, step) };
         let (all_inputs, inputs) = (&inputs, &inputs[step.inputs.clone()]);
@@ -347,7 +347,8 @@ impl BuildJob {
                 return Ok(state.lock().install_segment(&self, step.inputs, BuiltSegments::default())?);
             }
             let built = if step.is_split {
-                let (max_bytes, max_file_bytes) = (step.memory.total_bytes, options.disk_budget.get_max_file_bytes());
+                let (max_bytes, max_file_bytes) =
+                    (step.memory.get_total_bytes(), options.disk_budget.get_max_file_bytes());
                 builder.split_segment(&inputs[0], compresses_text, max_bytes, max_file_bytes, &is_cancelled)?
             } else {
                 let max_column_bytes = step.memory.column_bytes + COLUMN_SLACK_BYTES;

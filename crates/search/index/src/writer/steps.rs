@@ -25,8 +25,7 @@ pub(super) struct Step {
 impl Step {
     /// Returns the step that divides the input at `index` within `max_bytes` of memory.
     pub fn create_split(index: usize, max_bytes: u64) -> Self {
-        let memory = MemoryEstimate { total_bytes: max_bytes, ..MemoryEstimate::default() };
-        Self { inputs: index..index + 1, memory, is_split: true }
+        Self { inputs: index..index + 1, memory: MemoryEstimate::from_bytes(max_bytes), is_split: true }
     }
 }
 
@@ -94,14 +93,12 @@ pub(super) fn plan_step(
     for (index, input) in candidates.clone().zip(&inputs[candidates]) {
         let memory = estimate_memory(input)?;
         file_bytes += estimate_output_bytes(input);
-        if step.memory.total_bytes + memory.total_bytes <= max_bytes
+        if (step.memory + memory).get_total_bytes() <= max_bytes
             && file_bytes <= max_file_bytes
             && step.memory.posting_bytes + memory.posting_bytes <= options.max_posting_bytes
         {
             step.inputs.end += 1;
-            step.memory.total_bytes += memory.total_bytes;
-            step.memory.column_bytes += memory.column_bytes;
-            step.memory.posting_bytes += memory.posting_bytes;
+            step.memory = step.memory + memory;
         } else if is_finished(&step) {
             step = Step { inputs: index..index + 1, memory, is_split: false };
             file_bytes = estimate_output_bytes(input);
@@ -109,15 +106,15 @@ pub(super) fn plan_step(
             let is_rewrite = input.as_segment().is_some() && input.count_live_rows() > 0 && !is_finished(&step);
             // So could that of a memtable of distinct words, whose memory is in use until the build has ended.
             let is_too_large = match input.as_memtable() {
-                Some(_) => input.count_live_rows() > 1 && memory.total_bytes > max_memtable_bytes,
-                None => is_rewrite && memory.total_bytes > limit_bytes / 2,
+                Some(_) => input.count_live_rows() > 1 && memory.get_total_bytes() > max_memtable_bytes,
+                None => is_rewrite && memory.get_total_bytes() > limit_bytes / 2,
             };
             if is_too_large && builder.combined_shard_map.is_none() {
                 return Ok(Some(Step::create_split(index, max_bytes)));
             }
             // A combined index has no text to index again, so its file keeps serving. `column_bytes` does not count,
             // because one large row in its sample inflates it.
-            if is_rewrite && memory.total_bytes - memory.column_bytes > limit_bytes {
+            if is_rewrite && memory.remove_columns().get_total_bytes() > limit_bytes {
                 (step, file_bytes) = (Step { inputs: index + 1..index + 1, ..Step::default() }, 0);
             }
         } else {
