@@ -147,9 +147,14 @@ impl Recorder {
         number.is_multiple_of(interval).then_some(number / interval)
     }
 
-    /// Returns the slot of a search of `class` that was due at `scheduled`.
+    /// Returns the slot of a search of `class` that was due at `scheduled`. One that follows a write may be due
+    /// after the phase, and counts in its last minute.
     pub fn get_class_slot(&self, class: usize, scheduled: Instant) -> ClassSlot {
-        ClassSlot { phase: self.phase_index, class, minute: self.get_second(scheduled) / 60 }
+        let due_time = match self.length {
+            PhaseLength::Time(duration) => scheduled.min(self.start + duration - Duration::from_nanos(1)),
+            PhaseLength::Documents(_) => scheduled,
+        };
+        ClassSlot { phase: self.phase_index, class, minute: self.get_second(due_time) / 60 }
     }
 
     fn get_second(&self, time: Instant) -> usize {
