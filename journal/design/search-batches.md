@@ -1,0 +1,41 @@
+# Search batches
+
+## Problem
+
+At full size a search made 35 calls, and calls and coordination took 26% of its CPU time: 116 µs per asked node, against a floor
+of 12. [Time slots](time-slots.md) put a slot's calls into one frame, but each still had its own message, task, scheduler slot,
+views, votes, pin, lease, timer and hedge.
+
+## The design
+
+A *call* is one search's request to one node, for candidates or for a confirmation. A *batch* is the calls of several searches to
+one node, in one message. A *round* is the batches that a coordinator sends together.
+
+| Part | Rule |
+|---|---|
+| Searches | Each still chooses its replicas, checks its coverage and counts its votes. It hands its calls to a round, and wakes when all are answered, or one has failed or is hedged |
+| First round | It leaves at the end of its time slot. Without a slot, it leaves when the tasks that were ready have run, so an idle node sends batches of one without a timer |
+| Later rounds | The searches that one reply wakes share a round, which leaves when the last of them has been polled. It carries their confirmations, repetitions and hedges |
+| Node | The calls of a batch with equal shards share their views, pin and votes. Tasks take calls from the batch for about 1 ms at a time, and add another task while enough work remains |
+| Replies | A batch is answered in parts, usually one. A call that waits for a token, exceeds its time slice or has a large reply leaves the batch, and holds up no other |
+| Hedges | The round decides once per late batch, and the budget counts batches, so it bounds the frames |
+
+## Why the promises hold
+
+**Promise 2: a search reflects its tokens.** Each call carries its own minimum positions. A node uses a batch's shared views for a
+call only after it has compared each of them, by index and leadership, with those very views. Otherwise the call takes views of
+its own, with the same comparison, and waits or is refused as before. The reply names the positions of the views that were
+searched.
+
+**Promise 3: a search sees a prefix of each shard's log, and no deleted document.** A call's candidates come from one immutable
+view per shard, and the coordinator accepts each shard from one call, as before.
+
+A hit is current if a majority of its shard, each asked after the search began, has no later write to it. A call is added to a
+round only by its running search, and only until the round is sent. Sending consumes the round, so the compiler enforces that. A node takes views and casts
+votes only after it has received the batch, and shares them only within it. So every vote is later than the start of every search that counts it.
+
+The searched node's own vote now lists the key hashes that its log writes after the view, as a [probe](shared-probe.md) does,
+and holds for any hit that is not among them. Before, a shard with any entry in flight had no such vote.
+
+**Promise 4: no shard is dropped silently.** A round only carries calls. One that is refused, lost or unanswered leaves its shards missing in its
+own search, whose check of the coverage is unchanged.
