@@ -72,6 +72,11 @@ pub trait Tasks: Send + Sync {
     /// Announces that tasks arrive in bursts for the next few milliseconds, so that idle workers should help at once.
     fn expect_bursts(&self) {}
 
+    /// Runs `task` beside the calling task, on a worker that is woken for it if one sleeps.
+    fn spawn_parallel(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
     /// Returns the number of cores that the process may use.
     fn get_parallelism(&self) -> usize;
 

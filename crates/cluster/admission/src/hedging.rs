@@ -11,6 +11,7 @@ use crate::tuning::hedging::*;
 use crate::tuning::node_health::MAX_HEDGE_DELAY;
 
 /// The calls of one step of a search. Each has a *weight*, which is proportional to its work.
+#[derive(Default)]
 pub struct StepProgress {
     started_at: Instant,
     sent_weight: f32,
@@ -40,12 +41,14 @@ impl StepProgress {
         is_median
     }
 
-    fn has_stragglers(&self, now: Instant) -> bool {
+    /// Returns whether the calls that are still unanswered at `now` are far behind the others.
+    pub fn has_stragglers(&self, now: Instant) -> bool {
         self.straggling_at.is_some_and(|instant| instant <= now)
     }
 }
 
 /// What becomes of a late call.
+#[derive(Clone, Copy)]
 pub enum Hedge {
     /// Its work goes to other replicas.
     Now,
@@ -54,22 +57,15 @@ pub enum Hedge {
 }
 
 impl NodeHealth {
-    /// Decides on the late call to the live `node` that is awaited since `sent_at`. Calls `probe_node` if it is an outlier.
-    /// `share` is the fraction of the collection that the call searches.
-    pub fn decide_hedge(
-        &self,
-        node: NodeId,
-        sent_at: Instant,
-        share: f64,
-        step: &StepProgress,
-        now: Instant,
-        probe_node: impl FnOnce(),
-    ) -> Hedge {
-        if !step.has_stragglers(now) && !self.is_silent(node, now) && now - sent_at < MAX_HEDGE_DELAY {
-            return Hedge::NotBefore(now + RECHECK_INTERVAL);
-        }
+    /// Returns [`Hedge::Now`] if the late call to the live `node` that is awaited since `sent_at` is an exception.
+    pub fn examine_late_call(&self, node: NodeId, sent_at: Instant, has_stragglers: bool, now: Instant) -> Hedge {
+        let is_exception = has_stragglers || self.is_silent(node, now) || now - sent_at >= MAX_HEDGE_DELAY;
+        if is_exception { Hedge::Now } else { Hedge::NotBefore(now + RECHECK_INTERVAL) }
+    }
+
+    /// Decides on the exceptionally late calls of one message to `node`, which together search `share` of a collection.
+    pub fn decide_hedge(&self, node: NodeId, share: f64, now: Instant) -> Hedge {
         self.record_late_call(node, now);
-        probe_node();
         // A node that still answers is busy, and the other replicas probably are too.
         let is_affordable = (self.is_silent(node, now) || self.try_repeat_work(share)) && self.try_acquire_hedge();
         if is_affordable { Hedge::Now } else { Hedge::NotBefore(now + MAX_HEDGE_DELAY / 2) }

@@ -25,6 +25,7 @@ mod purge;
 mod quantile;
 mod read;
 mod read_indexes;
+mod rounds;
 mod routes;
 mod search;
 mod shared_rounds;
@@ -32,12 +33,14 @@ mod shares;
 mod slots;
 mod status;
 mod synonyms;
+mod timer;
 mod version_3_cursors;
 mod write;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::stream::BoxStream;
 use raftsearch_admission::{NodeHealth, PageLimiter, SearchExecutor, Throttle};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Runtime, WorkBudget};
@@ -53,7 +56,7 @@ pub use routes::{CollectionRoutes, Placement};
 pub use slots::SlotMode;
 pub use write::{RequestKey, is_lookup_outdated};
 
-use crate::protocol::{CallTimes, Request, Response};
+use crate::protocol::{BatchCall, BatchEncoder, Reply, ReplyPart, Request, Response};
 
 /// Why a call has no response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,17 +70,20 @@ pub enum CallError {
 /// The coordinator's access to the nodes of its cluster.
 pub trait Cluster: Send + Sync {
     /// Sends `request` to `node`, which may be this node, and waits for the response until `deadline`.
-    fn call(&self, node: NodeId, request: Request, deadline: Instant) -> BoxFuture<'_, Result<Response, CallError>> {
-        self.call_within(node, request, CallTimes::new(deadline))
-    }
+    fn call(&self, node: NodeId, request: Request, deadline: Instant) -> BoxFuture<'_, Result<Response, CallError>>;
 
-    /// Like [`Cluster::call`], but a request to another node may wait for others to share its frame.
-    fn call_within(
+    /// Sends `calls` to another node. The stream has one reply to each of them, and no timeout. Dropping it cancels the
+    /// calls. A batch `is_slotted` if its searches share a time slot.
+    fn send_batch(
         &self,
         node: NodeId,
-        request: Request,
-        times: CallTimes,
-    ) -> BoxFuture<'_, Result<Response, CallError>>;
+        calls: Vec<BatchCall>,
+        is_slotted: bool,
+        encoder: &mut BatchEncoder,
+    ) -> BoxStream<'static, ReplyPart>;
+
+    /// Answers `call` from this node's replicas.
+    fn answer_locally(&self, call: BatchCall) -> BoxFuture<'_, Reply>;
 
     /// Returns the applied index of this node's replica of each of `shards` that has one.
     fn list_applied_indexes(&self, collection: u64, shards: &[ShardId]) -> AppliedIndexes;
@@ -134,7 +140,8 @@ pub struct Coordinator {
     /// Tells this process's write attempts apart from those of the node's earlier processes.
     session: u64,
     attempt_sequence: attempts::Sequence,
-    health: NodeHealth,
+    health: Arc<NodeHealth>,
+    rounds: Arc<rounds::Rounds>,
     tenant_latencies: raftsearch_admission::TenantLatencies,
     /// Keeps the backoff short for requests whose replicas have all failed.
     retry_budget: WorkBudget,
@@ -154,7 +161,9 @@ pub struct Coordinator {
 impl Coordinator {
     /// Creates the coordinator of node `node_id`.
     pub fn new(runtime: Runtime, cluster: Arc<dyn Cluster>, node_id: NodeId, slot_mode: SlotMode) -> Self {
+        let health = Arc::new(NodeHealth::default());
         Self {
+            rounds: rounds::Rounds::new(runtime.clone(), cluster.clone(), health.clone()),
             session: runtime.random.generate_u64(),
             bulk_throttle: Throttle::new(runtime.clone(), bulk::MIN_PART_OPERATIONS),
             retry_budget: WorkBudget::with_refill(MAX_RETRY_BURST, RETRIES_PER_SECOND, &runtime.clock),
@@ -163,7 +172,7 @@ impl Coordinator {
             cluster,
             node_id,
             attempt_sequence: attempts::Sequence::default(),
-            health: NodeHealth::default(),
+            health,
             tenant_latencies: Default::default(),
             slots: slots::TimeSlots::new(slot_mode),
             forwarding: forward::Forwarding::new(),

@@ -13,6 +13,8 @@ mod health;
 mod health_metrics;
 mod member;
 mod peers;
+mod search_batches;
+mod version_5_searches;
 mod removal_marker;
 mod text_settings;
 mod upgrade;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
+use futures::stream::BoxStream;
 use raftsearch_admission::SearchExecutor;
 use raftsearch_coordinator::{AppliedIndexes, CallError, Cluster};
 use raftsearch_metadata::Phase;
@@ -13,18 +14,17 @@ use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::{COORDINATOR_SERVICE, REGISTRATION_SERVICE};
 use raftsearch_protocol::{
-    CallTimes, ForwardCall, LeaderAction, Refusal, Request, Response, SearchCall, decode_message, encode_message,
+    BatchCall, BatchEncoder, CallTimes, ForwardCall, LeaderAction, Refusal, Reply, ReplyPart, Request, Response, decode_message, encode_message,
 };
-use raftsearch_replica::{MAX_INLINE_RESPONSE_BYTES, Origin, ReplyTarget, Service};
+use raftsearch_replica::{MAX_INLINE_RESPONSE_BYTES, Origin, ReplyRoute, Service};
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Runtime};
 use raftsearch_transport::Lane;
 
 use crate::member::Member;
+use crate::{search_batches, version_5_searches};
 
 /// A larger proposal takes the bulk lane, so that searches do not queue behind it.
 const MAX_SMALL_PROPOSAL_BYTES: usize = 8 << 10;
-/// A call for more documents leaves the task that reads its connection.
-const MAX_INLINE_DOCUMENTS: usize = 16;
 /// A larger result of a forwarded search is not returned, because no memory budget of the caller would cover it.
 const MAX_FORWARDED_RESPONSE_BYTES: usize = 2 << 20;
 
@@ -32,15 +32,10 @@ const MAX_FORWARDED_RESPONSE_BYTES: usize = 2 << 20;
 pub(crate) struct Peers(pub Arc<Service>);
 
 impl Cluster for Peers {
-    fn call_within(
-        &self,
-        node: NodeId,
-        request: Request,
-        times: CallTimes,
-    ) -> BoxFuture<'_, Result<Response, CallError>> {
+    fn call(&self, node: NodeId, request: Request, deadline: Instant) -> BoxFuture<'_, Result<Response, CallError>> {
         let service = &self.0;
         if node == service.multiraft.get_node_id() {
-            return Box::pin(async move { Ok(service.handle_request(request, Origin::Local, times.deadline).await) });
+            return Box::pin(async move { Ok(service.handle_request(request, Origin::Local, deadline).await) });
         }
         let lane = select_lane(&request);
         let (transport, payload) = (service.multiraft.get_transport(), encode_message(&request));
@@ -50,27 +45,29 @@ impl Cluster for Peers {
         {
             return Box::pin(std::future::ready(Err(CallError::NotSent)));
         }
-        let earlier_pin = match request {
-            Request::Search(SearchCall { pin, .. }) => pin,
-            Request::ForwardAtVersion(..) => None,
-            _ => {
-                let call = transport.call_within(node, lane, COORDINATOR_SERVICE, &payload, times);
-                return Box::pin(
-                    async move { decode_response(&service.runtime, call.await.map_err(convert_error)?).await },
-                );
-            }
-        };
-        let call = transport.call_with_lease(node, lane, COORDINATOR_SERVICE, &payload, times);
-        Box::pin(async move {
-            let (payload, lease) = call.await.map_err(convert_error)?;
-            // The peer may need the views of the earlier call until it has answered.
-            drop(earlier_pin);
-            let mut response = decode_response(&service.runtime, payload).await?;
-            if let Response::Search(reply) = &mut response {
-                reply.pin.lease = Some(Arc::new(lease));
-            }
-            Ok(response)
-        })
+        if matches!(request, Request::ForwardAtVersion(..)) {
+            let call = transport.call_with_lease(node, lane, COORDINATOR_SERVICE, &payload, CallTimes::new(deadline));
+            return Box::pin(async move { decode_response(&service.runtime, call.await.map_err(convert_error)?.0).await });
+        }
+        let call = transport.call(node, lane, COORDINATOR_SERVICE, &payload, deadline);
+        Box::pin(async move { decode_response(&service.runtime, call.await.map_err(convert_error)?).await })
+    }
+
+    fn send_batch(
+        &self,
+        node: NodeId,
+        calls: Vec<BatchCall>,
+        is_slotted: bool,
+        encoder: &mut BatchEncoder,
+    ) -> BoxStream<'static, ReplyPart> {
+        match self.get_version() >= FormatVersion::V6 {
+            true => search_batches::send_batch(&self.0, node, calls, encoder),
+            false => version_5_searches::send_calls(&self.0, node, calls, is_slotted),
+        }
+    }
+
+    fn answer_locally(&self, call: BatchCall) -> BoxFuture<'_, Reply> {
+        Box::pin(self.0.answer_call(call, Origin::Local))
     }
 
     fn list_applied_indexes(&self, collection: u64, shards: &[ShardId]) -> AppliedIndexes {
@@ -170,20 +167,28 @@ fn convert_error(error: raftsearch_transport::CallError) -> CallError {
     }
 }
 
-async fn decode_response(runtime: &Runtime, payload: Bytes) -> Result<Response, CallError> {
-    let byte_count = payload.len();
-    let decode = move || decode_message(&payload).ok_or(CallError::NoResponse);
-    if byte_count <= MAX_INLINE_RESPONSE_BYTES {
-        return decode();
+pub(crate) async fn decode_response(runtime: &Runtime, payload: Bytes) -> Result<Response, CallError> {
+    decode_payload(runtime, payload, decode_message).await.ok_or(CallError::NoResponse)
+}
+
+/// Applies `decode` to a peer's `payload`, outside the workers if that is large.
+pub(crate) async fn decode_payload<T: Send + 'static>(
+    runtime: &Runtime,
+    payload: Bytes,
+    decode: impl FnOnce(&[u8]) -> T + Send + 'static,
+) -> T {
+    if payload.len() <= MAX_INLINE_RESPONSE_BYTES {
+        return decode(&payload);
     }
-    let reservation = runtime.memory.charge(MemoryUse::Searches, byte_count as u64);
-    runtime.run_blocking(Pool::Encoding, move || (decode(), reservation)).await.0
+    let reservation = runtime.memory.charge(MemoryUse::Searches, payload.len() as u64);
+    runtime.run_blocking(Pool::Encoding, move || (decode(&payload), reservation)).await.0
 }
 
 /// Answers peers. The handlers hold weak references, because the member owns the transport.
 pub(crate) fn register_services(member: &Arc<Member>) {
     register_coordinator_service(member);
     register_registration_service(member);
+    search_batches::register_search_service(member);
 }
 
 /// Coordinates a peer's search. The peer searches by itself if this node's metadata is too old or the response too large.
@@ -205,24 +210,16 @@ fn register_coordinator_service(member: &Arc<Member>) {
         let Some(request) = decode_message(&call.payload) else {
             return tracing::warn!(peer = call.sender, "cannot decode a request");
         };
-        let (responder, peer, lane) = (call.responder, call.sender, select_lane(&request));
-        let mut target = ReplyTarget { responder, peer, lane, deadline };
-        // Votes and a few documents cost less than a task would.
-        if let Request::Probe(probe) = &request {
-            return target.answer_call(service, service.answer_probe(probe));
-        }
-        if let Request::Confirm(confirm) = &request
-            && confirm.count_documents() <= MAX_INLINE_DOCUMENTS
-            && let Some(response) = service.try_confirm_hits(confirm, deadline)
-        {
-            return target.answer_call(service, response);
-        }
-        if matches!(&request, Request::Search(search) if search.is_batched && service.has_reached_indexes(search)) {
-            target.responder.join_batch();
-            service.runtime.tasks.expect_bursts();
-        }
-        let is_search = matches!(request, Request::Search(_) | Request::ForwardAtVersion(..));
-        let cancellation = OptionFuture::from(is_search.then(|| target.responder.watch_lease(service.runtime.now())));
+        let (responder, route) = (call.responder, ReplyRoute { peer: call.sender, lane: select_lane(&request), deadline });
+        let request = match request {
+            // Votes cost less than a task would.
+            Request::Probe(probe) => return service.send_response(responder, route, service.answer_probe(&probe)),
+            Request::Search(call) => return version_5_searches::answer_search(service, call, responder, route),
+            Request::Confirm(call) => return version_5_searches::answer_confirmation(service, call, responder, route),
+            request => request,
+        };
+        let is_search = matches!(request, Request::ForwardAtVersion(..));
+        let cancellation = OptionFuture::from(is_search.then(|| responder.watch_lease(service.runtime.now())));
         let is_write = get_proposal(&request).is_some();
         member.clone().runtime.spawn(async move {
             let handle_request = async {
@@ -249,11 +246,11 @@ fn register_coordinator_service(member: &Arc<Member>) {
                 response = handle_request => response,
             };
             // A caller still waits after `deadline` only if this node's clock has jumped, which is no overload. Dropping
-            // `target` fails the call as lost, so that the caller retries it.
+            // `responder` fails the call as lost, so that the caller retries it.
             if !is_write && is_overload(&response) && member.runtime.now() >= deadline {
                 return;
             }
-            target.answer_call(&member.service, response);
+            member.service.send_response(responder, route, response);
         });
     });
 }

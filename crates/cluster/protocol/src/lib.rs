@@ -8,6 +8,8 @@
 //!
 //! The messages of Raft and of the handshakes belong to the replication crates, which know nothing of documents.
 
+mod batch;
+mod batch_encoding;
 mod control;
 pub mod health;
 pub mod loads;
@@ -22,6 +24,8 @@ mod views;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use batch::*;
+pub use batch_encoding::{BatchEncoder, EncodedBatch, PartEncoder, decode_batch, decode_part};
 pub use control::{decode_control, encode_control};
 pub use messages::*;
 pub use probe::{ProbeCall, ShardWrites};

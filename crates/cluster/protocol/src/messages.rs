@@ -23,9 +23,9 @@ use crate::{ProbeCall, ShardWrites, ViewSet};
 /// A request to a node.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Request {
-    /// Searches some of the node's replicas.
+    /// Searches some of the node's replicas. From version 6, a [`crate::BatchCall`] does.
     Search(SearchCall),
-    /// Fetches and validates the hits of a search.
+    /// Fetches and validates the hits of a search. From version 6, a [`crate::BatchCall`] does.
     Confirm(ConfirmCall),
     /// Asks the leader of a group.
     Leader {
@@ -250,7 +250,7 @@ pub struct SearchCall {
     pub pin: Option<Pin>,
     /// The query.
     pub query: Arc<Query>,
-    /// Whether the call is one of a time slot, whose responses should share a frame.
+    /// Whether the responses of version 5 should share a frame, as those of a time slot do.
     pub is_batched: bool,
 }
 

@@ -20,6 +20,8 @@ pub const LOAD_SERVICE: ServiceId = 28;
 pub const SPLIT_ADMISSION_SERVICE: ServiceId = 29;
 /// Receives a [`crate::health::LossNotice`]. It needs version 5.
 pub const LOSS_SERVICE: ServiceId = 30;
+/// Answers a batch of [`crate::BatchCall`]s, in parts. It needs version 6.
+pub const SEARCH_SERVICE: ServiceId = 31;
 /// Reports a node's versions and prepares its disk for a higher one.
 pub const UPGRADE_SERVICE: ServiceId = 19;
 /// Receives the hashes by which replicas detect divergence.

@@ -2,22 +2,27 @@
 
 use std::cell::LazyCell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use raftsearch_admission::StepKind;
 use raftsearch_context::{LocalReplica, LocalReplicas};
-use raftsearch_coordinator::protocol::{Check, ConfirmCall, ConfirmReply, Response, Vote};
 use raftsearch_index::{Candidates, HitLocation, RowAddress, View, prefetch_hits};
 use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
-use raftsearch_runtime::{Instant, Interruption, should_stop};
+use raftsearch_protocol::{Answer, Check, ConfirmCall, ConfirmReply, EarlyVote, Failure, Reply, SearchedViews, ShardWrites, Vote};
+use raftsearch_runtime::{Interruption, should_stop};
 use raftsearch_shard::may_write_key;
 use smallvec::SmallVec;
 
 use super::pins::PinTable;
-use super::{DroppedError, Service, describe_execution_error};
+use super::probe::list_writes;
+use super::search::CallContext;
+use super::{DroppedError, Service, convert_execution_error};
 
 /// The coordinator fetches a larger page in batches. One document with chunks may exceed it.
 const MAX_REPLY_BYTES: usize = 16 << 20;
+/// A call for more documents gets a task of its own.
+const MAX_PROMPT_DOCUMENTS: usize = 16;
 
 /// A document that a call asks for.
 struct RequestedDocument<'a> {
@@ -77,62 +82,68 @@ fn find_checked_view(replicas: &LocalReplicas, check: &Check) -> Option<Arc<View
 }
 
 impl Service {
-    /// Answers `call` on the calling thread, unless that takes more than a time slice or needs the disk.
-    pub fn try_confirm_hits(&self, call: &ConfirmCall, deadline: Instant) -> Option<Response> {
-        self.confirm_inline(call, deadline).ok()
+    /// Answers `call` on the calling thread, unless it has many documents, takes more than a time slice or needs the disk.
+    pub fn try_confirm_hits(&self, call: &ConfirmCall, context: CallContext) -> Option<Reply> {
+        (call.count_documents() <= MAX_PROMPT_DOCUMENTS).then(|| self.confirm_inline(call, context).ok())?
     }
 
-    fn confirm_inline(&self, call: &ConfirmCall, deadline: Instant) -> Result<Response, Interruption> {
-        let confirm = || build_reply(&*self.get_replicas(call.collection)?, &self.pins, call);
-        let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
-        Ok(runner.try_inline(confirm)?.unwrap_or(Response::Dropped))
+    fn confirm_inline(&self, call: &ConfirmCall, context: CallContext) -> Result<Reply, Interruption> {
+        let confirm = || build_answer(&*self.get_replicas(call.collection)?, &self.pins, call);
+        let start = self.runtime.now();
+        let result = self.executor.create_runner(call.collection, &call.tenant, context.deadline).try_inline(confirm)?;
+        Ok(self.create_reply(result, context, self.runtime.now() - start))
     }
 
-    pub(super) async fn confirm_hits(&self, call: ConfirmCall, deadline: Instant) -> Result<Response, DroppedError> {
-        let kind = match self.confirm_inline(&call, deadline) {
-            Ok(response) => return Ok(response),
+    pub(super) async fn confirm_hits(&self, call: ConfirmCall, context: CallContext) -> Reply {
+        let kind = match self.confirm_inline(&call, context) {
+            Ok(reply) => return reply,
             Err(Interruption::DiskRead) => StepKind::DiskFetch,
             Err(_) => StepKind::Costly,
         };
-        let runner = self.executor.create_runner(call.collection, &call.tenant, deadline);
-        let (replicas, pins) = (self.get_replicas(call.collection)?, self.pins.clone());
+        let runner = self.executor.create_runner(call.collection, &call.tenant, context.deadline);
+        let (replicas, pins, runtime) = (self.get_replicas(call.collection), self.pins.clone(), self.runtime.clone());
+        let confirm = move || {
+            let start = runtime.now();
+            let result = replicas.map_err(Failure::from).and_then(|replicas| build_answer(&replicas, &pins, &call));
+            (result, runtime.now() - start)
+        };
         // A batch is reserved by its recipient, whose earlier batches may fill the share.
-        let result = Box::pin(runner.offload(kind, None, move || build_reply(&replicas, &pins, &call))).await;
-        result.unwrap_or_else(|error| Ok(describe_execution_error(error)))
+        let result = Box::pin(runner.offload(kind, None, confirm)).await;
+        let (result, run_time) = result.unwrap_or_else(|error| (Err(convert_execution_error(error)), Duration::ZERO));
+        self.create_reply(result, context, run_time)
     }
 }
 
-fn build_reply(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Result<Response, DroppedError> {
+fn build_answer(replicas: &LocalReplicas, pins: &PinTable, call: &ConfirmCall) -> Result<Answer, Failure> {
     let checks = call.checks.iter().take_while(|check| !should_stop(100 * check.ids.len()));
     let votes = checks.map(|check| match crate::find_requested_replica(replicas, check.shard)? {
         Some(replica) => cast_vote(replica, call, check),
         None => Ok(Vote::Abstain),
     });
     let votes = votes.collect::<Result<_, _>>()?;
-    let documents = fetch_documents(replicas, pins, call);
-    Ok(documents.map_or(Response::TooLarge, |documents| Response::Confirm(ConfirmReply { documents, votes })))
+    let documents = fetch_documents(replicas, pins, call).ok_or(Failure::TooLarge)?;
+    Ok(Answer::Confirm(ConfirmReply { documents, votes }))
 }
 
-/// Returns the votes of the searched `shards` that have a candidate, and of the first, which confirms an empty page.
-/// With hundreds of shards, the votes of all would take a twentieth of a search's time.
+/// Casts the missing votes of the searched `shards` that have a candidate, and of the first, which confirms an empty
+/// page. With hundreds of shards, the votes of all would take a twentieth of a search's time.
 pub(super) fn cast_early_votes(
     replicas: &LocalReplicas,
-    shards: impl Iterator<Item = ShardId>,
-    positions: &[LogIndex],
+    shards: &[ShardId],
+    views: &SearchedViews,
     candidates: &mut Candidates,
-) -> Vec<Option<Vote>> {
-    let mut is_needed: Vec<bool> = (0..positions.len()).map(|view| view == 0).collect();
-    candidates.iterate_hits_mut().for_each(|hit| is_needed[hit.view as usize] = true);
-    let cast_vote = |((shard, &position), is_needed): ((ShardId, &LogIndex), bool)| {
-        cast_early_vote(is_needed.then(|| replicas.find_replica(shard))??, position)
-    };
-    shards.zip(positions).zip(is_needed).map(cast_vote).collect()
-}
-
-/// Returns the replica's vote on every document of its view at `position`, if its log has no later entry.
-fn cast_early_vote(replica: &LocalReplica, position: LogIndex) -> Option<Vote> {
-    let tail = replica.handle.inspect_tail(LogIndex::MAX, |_, _| ()).filter(|tail| tail.last_index <= position)?;
-    Some(Vote::Current { configuration_index: tail.configuration_index, voter_count: tail.voter_count? })
+) {
+    if views.votes.is_empty() {
+        return;
+    }
+    for view in candidates.iterate_hits_mut().map(|hit| hit.view as usize).chain([0]) {
+        views.votes[view].get_or_init(|| {
+            let (shard, position) = (shards[view], views.positions[view]);
+            let ShardWrites { vote, writes, .. } = list_writes(replicas.find_replica(shard)?, shard, position)?;
+            let written_keys = writes.iter().filter(|&&(index, _)| index > position).map(|&(_, hash)| hash).collect();
+            Some(EarlyVote { vote, written_keys })
+        });
+    }
 }
 
 /// Looks for a write to the check's documents after its position, first in the unapplied log and then in the state. An

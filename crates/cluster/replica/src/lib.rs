@@ -1,6 +1,7 @@
 //! Answers the requests of coordinators from the local replicas, and maintains those replicas.
 
 mod background;
+mod batch;
 mod changes;
 mod confirm;
 mod copy_pacing;
@@ -27,7 +28,7 @@ use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use raftsearch_admission::{ExecutionError, PageLimiter, SearchExecutor, WriteQuotas};
 use raftsearch_context::{Catalog, LocalReplica, LocalReplicas, MemberContext};
-use raftsearch_coordinator::protocol::{Request, Response};
+use raftsearch_coordinator::protocol::{Failure, Request, Response};
 use raftsearch_metadata::ClusterState;
 use raftsearch_model::ShardId;
 use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
@@ -36,10 +37,11 @@ use raftsearch_shard::Stamper;
 
 pub use self::background::{remove_redundant_quarantines, run_maintenance};
 pub use self::copy_pacing::CopyPacing;
+use self::batch::MeanRunTime;
 use self::deleted_parents::DeletedParents;
 use self::export::ExportTable;
 use self::pins::PinTable;
-pub use self::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyTarget};
+pub use self::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyRoute};
 use crate::replies::ReplyLocks;
 use crate::verdict_caches::VerdictCaches;
 
@@ -72,6 +74,8 @@ pub struct Service {
     pub executor: SearchExecutor,
     /// How many search calls have arrived.
     pub search_call_count: AtomicU64,
+    mean_run_time: MeanRunTime,
+    core_count: usize,
     write_quotas: WriteQuotas,
     /// The limits that reindexes put on bulk writes.
     pub copy_pacing: CopyPacing,
@@ -87,6 +91,12 @@ pub struct Service {
 /// The collection of a request was dropped.
 struct DroppedError;
 
+impl From<DroppedError> for Failure {
+    fn from(_: DroppedError) -> Self {
+        Self::Dropped
+    }
+}
+
 /// Returns the local replica of `shard`. It fails if the node has none because `shard` has been split, as that replica would.
 fn find_requested_replica(replicas: &LocalReplicas, shard: ShardId) -> Result<Option<&LocalReplica>, DroppedError> {
     match replicas.find_replica(shard).filter(|replica| !replica.handle.is_closed()) {
@@ -97,10 +107,14 @@ fn find_requested_replica(replicas: &LocalReplicas, shard: ShardId) -> Result<Op
 
 /// Returns the response to a call whose step was refused or interrupted.
 fn describe_execution_error(error: ExecutionError) -> Response {
+    convert_execution_error(error).into()
+}
+
+fn convert_execution_error(error: ExecutionError) -> Failure {
     match error {
         // The coordinator's own deadline tells these apart.
-        ExecutionError::Overloaded | ExecutionError::Deadline => Response::Overloaded,
-        ExecutionError::MemoryLimit => Response::TooLarge,
+        ExecutionError::Overloaded | ExecutionError::Deadline => Failure::Overloaded,
+        ExecutionError::MemoryLimit => Failure::TooLarge,
     }
 }
 
@@ -120,6 +134,8 @@ impl Service {
             copy_pacing: CopyPacing::default(),
             start_time: runtime.now(),
             search_call_count: AtomicU64::new(0),
+            mean_run_time: MeanRunTime::default(),
+            core_count: runtime.tasks.get_parallelism(),
             member: OnceLock::new(),
             peer_state: ArcSwapOption::empty(),
             rewritten_replicas: Mutex::default(),
@@ -131,10 +147,8 @@ impl Service {
 
     /// Answers `request`, or reports in the response why it cannot by `deadline`.
     pub async fn handle_request(&self, request: Request, origin: Origin, deadline: Instant) -> Response {
-        // The other futures are boxed, because each call of a search would otherwise copy the largest of them.
+        // The futures are boxed, because each call would otherwise copy the largest of them.
         let response = match request {
-            Request::Search(call) => self.search_shards(call, origin, deadline).await,
-            Request::Confirm(call) => self.confirm_hits(call, deadline).await,
             Request::Probe(call) => Ok(self.answer_probe(&call)),
             Request::ReadIndexes(groups) => Ok(Box::pin(self.list_read_indexes(groups, deadline)).await),
             Request::Leader { group, action } => {
@@ -161,6 +175,8 @@ impl Service {
                 Box::pin(self.describe_replicas(collection, Some(shards), false)).await
             }
             Request::ListSplits { collection, min_shard } => Ok(self.list_splits(collection, min_shard)),
+            // Searches and confirmations are passed to `answer_call`.
+            Request::Search(_) | Request::Confirm(_) => Ok(Response::Overloaded),
             // The coordinator answers these, except the forwarded searches of cluster version 3, which their sender then runs.
             Request::Forward(_)
             | Request::ForwardAfter(..)

@@ -33,7 +33,7 @@ impl Service {
 
 /// Returns every write after `position`, or `None` if the replica cannot list them all or may not vote. Like a vote on
 /// hits, it reads the unapplied log before the state, so that it misses no entry that moves between them.
-fn list_writes(replica: &LocalReplica, shard: ShardId, position: LogIndex) -> Option<ShardWrites> {
+pub(super) fn list_writes(replica: &LocalReplica, shard: ShardId, position: LogIndex) -> Option<ShardWrites> {
     let (mut writes, mut is_complete) = (SmallVec::new(), true);
     let tail = replica.handle.inspect_tail(position, |index, entry| {
         match is_complete.then(|| list_written_keys(entry)).flatten() {

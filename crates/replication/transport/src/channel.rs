@@ -8,6 +8,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::channel::mpsc;
 use metrics::Counter;
 use parking_lot::Mutex;
 use raftsearch_runtime::{Clock, FrameReceiver, FrameSender, HashMap, Instant, Runtime};
@@ -30,6 +31,12 @@ const QUEUE_OVERFLOW_BYTES: usize = QUEUE_LIMIT_BYTES + MAX_MESSAGE_BYTES + (16 
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
 
 type CallResult = Result<Bytes, CallError>;
+
+/// What receives the response to a call.
+pub(crate) enum Recipient {
+    Whole(oneshot::Sender<CallResult>),
+    Parts(mpsc::UnboundedSender<Bytes>),
+}
 
 /// The counters of one lane.
 #[derive(Clone)]
@@ -64,7 +71,7 @@ struct ChannelState {
     in_flight_bytes: usize,
     /// Set while the writer waits for a message, or for `send_by`.
     writer: Option<Waker>,
-    calls: HashMap<u32, oneshot::Sender<CallResult>>,
+    calls: HashMap<u32, Recipient>,
     next_call_id: u32,
     is_closed: bool,
 }
@@ -150,14 +157,36 @@ impl Channel {
         send_by: Instant,
     ) -> Result<PendingCall, SendError> {
         let (sender, receiver) = oneshot::channel();
+        let call_id = self.enqueue_call(service, timeout_ms, payload, send_by, Recipient::Whole(sender))?;
+        Ok(PendingCall { channel: self, call_id, receiver, is_finished: false })
+    }
+
+    /// Returns the id of the call.
+    pub fn enqueue_call(
+        &self,
+        service: ServiceId,
+        timeout_ms: u32,
+        payload: &[u8],
+        send_by: Instant,
+        recipient: Recipient,
+    ) -> Result<u32, SendError> {
         let mut call_id = 0;
         self.enqueue_message(payload, send_by, |state| {
             call_id = state.next_call_id;
             state.next_call_id = call_id.wrapping_add(1);
-            state.calls.insert(call_id, sender);
+            state.calls.insert(call_id, recipient);
             MessageHeader { kind: MessageKind::Call, service, call_id, timeout_ms }
         })?;
-        Ok(PendingCall { channel: self, call_id, receiver, is_finished: false })
+        Ok(call_id)
+    }
+
+    pub fn remove_call(&self, call_id: u32) {
+        let _recipient = self.state.lock().calls.remove(&call_id);
+    }
+
+    /// Records the response to a call that was queued at `sent_at`.
+    pub fn record_latency(&self, sent_at: Instant) {
+        self.pacer.record_call(self.clock.now() - sent_at);
     }
 
     /// Makes the responses of the batch wait for that of one more call.
@@ -341,9 +370,16 @@ impl Channel {
             MessageKind::Dropped => Err(CallError::Lost),
             MessageKind::NoHandler => Err(SendError::NoHandler.into()),
         };
-        let caller = self.state.lock().calls.remove(&header.call_id);
-        if let Some(caller) = caller {
-            caller.send(result).ok();
+        let mut state = self.state.lock();
+        let recipient = match state.calls.get(&header.call_id) {
+            Some(Recipient::Parts(sender)) if result.is_ok() => Some(Recipient::Parts(sender.clone())),
+            _ => state.calls.remove(&header.call_id),
+        };
+        drop(state);
+        match (recipient, result) {
+            (Some(Recipient::Whole(sender)), result) => _ = sender.send(result),
+            (Some(Recipient::Parts(sender)), Ok(part)) => _ = sender.unbounded_send(part),
+            _ => {}
         }
     }
 
@@ -375,13 +411,13 @@ pub(crate) struct PendingCall {
 
 impl PendingCall {
     pub fn create_lease(&self) -> CallLease {
-        CallLease { channel: self.channel.clone(), call_id: self.call_id, is_answered: false }
+        CallLease::new(self.channel.clone(), self.call_id)
     }
 
-    pub async fn wait_for_response(mut self, runtime: &Runtime, sent_at: Instant) -> CallResult {
+    pub async fn wait_for_response(mut self, sent_at: Instant) -> CallResult {
         let result = (&mut self.receiver).await.unwrap_or(Err(CallError::Lost));
         self.is_finished = true;
-        self.channel.pacer.record_call(runtime.now() - sent_at);
+        self.channel.record_latency(sent_at);
         result
     }
 }
@@ -389,7 +425,7 @@ impl PendingCall {
 impl Drop for PendingCall {
     fn drop(&mut self) {
         if !self.is_finished {
-            self.channel.state.lock().calls.remove(&self.call_id);
+            self.channel.remove_call(self.call_id);
         }
     }
 }

@@ -6,6 +6,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use raftsearch_runtime::{HashMap, Instant};
@@ -24,16 +25,22 @@ pub type Resource = Arc<dyn Any + Send + Sync>;
 
 /// The caller's interest in a call. Dropping it cancels the call, or releases the callee's [`Resource`].
 pub struct CallLease {
-    pub(crate) channel: Arc<Channel>,
-    pub(crate) call_id: u32,
-    pub(crate) is_answered: bool,
+    channel: Arc<Channel>,
+    call_id: u32,
+    pub(crate) is_answered: AtomicBool,
+}
+
+impl CallLease {
+    pub(crate) fn new(channel: Arc<Channel>, call_id: u32) -> Self {
+        Self { channel, call_id, is_answered: AtomicBool::new(false) }
+    }
 }
 
 impl Drop for CallLease {
     fn drop(&mut self) {
         let header =
             MessageHeader { service: FINISH_SERVICE, call_id: self.call_id, ..MessageHeader::new(MessageKind::OneWay) };
-        if self.is_answered {
+        if *self.is_answered.get_mut() {
             self.channel.defer_message(header);
         } else {
             // The callee drops all resources of a connection that has closed.

@@ -3,7 +3,8 @@
 //! Two peers share one connection per [`Lane`], which carries one-way messages, calls and responses in both
 //! directions. Senders append to the connection's queue without blocking, and its writer sends everything that has
 //! accumulated as one frame, so batches grow with load. Only a busy request lane with a long round trip also waits for
-//! the timer's next tick. A caller may let its call wait for others, and a callee may answer a batch of calls in one frame.
+//! the timer's next tick. A caller may let its call wait for others, and a callee may answer a batch of calls in one frame,
+//! or one call in parts.
 //!
 //! Invariants:
 //!
@@ -28,6 +29,7 @@ mod handshake;
 mod io_thread;
 mod lease;
 mod pacer;
+mod parts;
 mod peer;
 mod progress;
 mod relay;
@@ -42,6 +44,7 @@ use raftsearch_runtime::Instant;
 
 pub use error::{CallError, SendError};
 pub use lease::{CallLease, Resource};
+pub use parts::ResponseParts;
 pub use request::{Request, Responder};
 pub use suspension::PeerSilences;
 pub use transport::{CallTimes, Transport};

@@ -45,6 +45,18 @@ impl Responder {
         }
     }
 
+    /// Queues one part of the response to a [`crate::Transport::call_in_parts`].
+    pub fn send_part(&self, payload: &[u8]) {
+        if let Some(call) = &self.0 {
+            call.channel.send_reply(MessageKind::Response, call.call_id, payload, AT_ONCE);
+        }
+    }
+
+    /// Ends a call after its last part, without a further message.
+    pub fn finish_call(&mut self) {
+        self.0 = None;
+    }
+
     /// Adds the call to its connection's batch, whose responses wait for each other for a few milliseconds at most.
     pub fn join_batch(&mut self) {
         if let Some(call) = self.0.as_mut().filter(|call| !call.is_batched) {
@@ -57,10 +69,15 @@ impl Responder {
     /// in the handler itself, which runs before the connection's next message is read.
     pub fn watch_lease(&self, now: Instant) -> impl Future<Output = ()> + use<> {
         let (sender, receiver) = oneshot::channel::<()>();
-        if let Some(call) = &self.0 {
-            call.channel.resources.insert(call.call_id, Arc::new(sender), now, call.deadline);
-        }
+        self.bind_to_lease(Arc::new(sender), now);
         async { _ = receiver.await }
+    }
+
+    /// Like [`Responder::watch_lease`], but drops `resource` instead of completing a future.
+    pub fn bind_to_lease(&self, resource: Resource, now: Instant) {
+        if let Some(call) = &self.0 {
+            call.channel.resources.insert(call.call_id, resource, now, call.deadline);
+        }
     }
 
     /// Keeps `resource` for as long as the caller's lease lasts, instead of the future of [`Responder::watch_lease`].

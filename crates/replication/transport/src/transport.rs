@@ -109,12 +109,12 @@ impl Shared {
         inspect_call: fn(&PendingCall) -> T,
     ) -> (Option<T>, impl Future<Output = Result<Bytes, CallError>> + Send + use<T>) {
         let sent_at = self.runtime.now();
-        let timeout_ms = (deadline - sent_at).as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        let timeout_ms = compute_timeout_ms(deadline - sent_at);
         let call =
             self.get_channel(peer, lane).and_then(|channel| channel.start_call(service, timeout_ms, payload, send_by));
         let shared = Arc::clone(self);
         (call.as_ref().ok().map(inspect_call), async move {
-            let response = call?.wait_for_response(&shared.runtime, sent_at);
+            let response = call?.wait_for_response(sent_at);
             shared.runtime.timeout_at(deadline, response).await.unwrap_or(Err(CallError::Timeout))
         })
     }
@@ -135,6 +135,10 @@ impl Shared {
         let listeners = self.listeners.lock().clone();
         listeners.iter().for_each(|listener| listener(event));
     }
+}
+
+pub(crate) fn compute_timeout_ms(timeout: Duration) -> u32 {
+    timeout.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
 }
 
 /// When a call leaves, and how long its response is awaited.
@@ -329,7 +333,7 @@ impl Transport {
         let (lease, response) = self.shared.start_call(peer, lane, service, payload, times, PendingCall::create_lease);
         async move {
             let (response, mut lease) = (response.await?, lease.ok_or(CallError::Lost)?);
-            lease.is_answered = true;
+            *lease.is_answered.get_mut() = true;
             Ok((response, lease))
         }
     }

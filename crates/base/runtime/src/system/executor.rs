@@ -159,6 +159,15 @@ impl Executor {
         runnable.schedule();
     }
 
+    /// Like [`Self::spawn`], but `task` does not wait for the awake workers' current tasks.
+    pub fn spawn_parallel(&'static self, task: BoxFuture<'static, ()>) {
+        let has_idle_worker = self.state.lock().waiting_poller.is_some();
+        self.spawn(task);
+        if !has_idle_worker {
+            self.add_worker(&mut self.state.lock());
+        }
+    }
+
     /// Completes when the workers have nothing else to do, in the order of the calls.
     pub async fn yield_to_io(&self) {
         let mut has_yielded = false;

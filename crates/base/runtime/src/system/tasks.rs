@@ -205,6 +205,10 @@ impl Tasks for SystemTasks {
         WORKERS.is_busy_without_searches()
     }
 
+    fn spawn_parallel(&self, task: BoxFuture<'static, ()>) {
+        WORKERS.spawn_parallel(task);
+    }
+
     fn expect_bursts(&self) {
         WORKERS.expect_bursts();
     }

@@ -1,28 +1,41 @@
-//! The concurrent calls of one step of a search, and the decisions to hedge them.
+//! The concurrent calls of one step of a search. Those for other nodes join a round, which decides on their hedges.
 
+use std::future::poll_fn;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use raftsearch_admission::{Hedge, StepProgress, TenantLatency};
+use raftsearch_admission::{Hedge, TenantLatency};
 use raftsearch_model::NodeId;
-use raftsearch_protocol::{CallTimes, Request, Response};
+use raftsearch_protocol::{Answer, BatchCall, CallDurations, CallRequest, Failure, Reply};
 use raftsearch_runtime::{BoxFuture, Instant};
 use smallvec::SmallVec;
 
-use crate::{CallError, CollectionRoutes, Coordinator};
+use super::Search;
+use crate::rounds::{Caller, Event, Interest, Mailbox, OutgoingCall};
+use crate::timer::Timer;
+use crate::{CollectionRoutes, Coordinator};
 
 /// The median latency of fewer calls says too little about a node's speed.
 const MIN_COMPARED_CALLS: usize = 6;
 /// A call is compared with the others only if its weight is within this factor of their median.
 const MAX_WEIGHT_RATIO: f32 = 1.4;
 
-/// The index of a call, and its result.
-type Completion = (usize, Result<Response, CallError>);
+/// A call that has finished.
+pub(super) struct Completion {
+    pub call_index: usize,
+    pub result: Result<Answer, Failure>,
+    /// The memory that `result` takes.
+    pub byte_count: usize,
+    pub received_at: Instant,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum CallState {
-    /// The call is expected to answer before this instant.
-    Active(Instant),
+    /// The call is in a round, and not late.
+    Batched,
+    /// The search polls the call itself, and expects its answer before this instant.
+    Polled(Instant),
     /// The call's work went to other replicas, but its response is still accepted.
     Hedged,
     Finished,
@@ -33,20 +46,17 @@ pub(super) struct Call<T> {
     pub state: CallState,
     /// What the step needs to interpret the response.
     pub work: T,
+    pub durations: CallDurations,
     sent_at: Instant,
-    /// The fraction of the collection that the call searches.
-    share: f64,
-    /// See [`StepProgress`].
+    /// See [`raftsearch_admission::StepProgress`].
     weight: f32,
-    /// How much later than a usual call it may answer.
-    allowance: Duration,
     /// When the node returned a result. A quick refusal is no sign of speed.
     answered_at: Option<Instant>,
 }
 
 impl<T> Call<T> {
     pub fn is_active(&self) -> bool {
-        matches!(self.state, CallState::Active(_))
+        matches!(self.state, CallState::Batched | CallState::Polled(_))
     }
 
     /// Returns how long the call's result took, or has been missing at `now`.
@@ -55,35 +65,55 @@ impl<T> Call<T> {
     }
 }
 
-/// Dropping it cancels the unanswered calls.
+/// Dropping it abandons the unanswered calls.
 pub(super) struct HedgedCalls<'a, T> {
     /// In the order of sending.
     pub sent: Vec<Call<T>>,
-    coordinator: &'a Coordinator,
-    shard_count: u32,
-    times: CallTimes,
-    progress: StepProgress,
     /// Present if the calls search a tenant of a collection with tenant routing.
     pub tenant_latency: Option<&'a TenantLatency>,
+    coordinator: &'a Coordinator,
+    mailbox: Arc<Mailbox>,
+    step: u32,
+    shard_count: u32,
+    /// When the round of the search's time slot leaves, if that was to come at the step's start.
+    send_time: Option<Instant>,
+    deadline: Instant,
+    /// The calls that have yet to join a round.
+    outgoing_calls: Vec<OutgoingCall>,
+    interests: SmallVec<[Interest; 2]>,
+    polled_calls: FuturesUnordered<BoxFuture<'a, (usize, Reply)>>,
     /// The further calls that hedges have paid for. It is `None` before the first hedge.
     prepaid_call_count: Option<u64>,
-    responses: FuturesUnordered<BoxFuture<'a, Completion>>,
-    /// The last timer and its time. A wait for a later time keeps it, because most waits end with a response.
-    timer: Option<(Instant, BoxFuture<'static, ()>)>,
+    /// Whether a round has hedged a call since the last [`HedgedCalls::hedge_late_calls`].
+    has_new_hedges: bool,
+    timer: Timer,
+}
+
+impl<T> Drop for HedgedCalls<'_, T> {
+    fn drop(&mut self) {
+        self.mailbox.end_step();
+    }
 }
 
 impl<'a, T> HedgedCalls<'a, T> {
-    pub fn new(coordinator: &'a Coordinator, routes: &CollectionRoutes, now: Instant, times: CallTimes) -> Self {
+    /// Starts a step of `search`. Its first calls to other nodes wait until `send_time`.
+    pub fn new(search: &Search<'a>, now: Instant, send_time: Option<Instant>, expected_call_count: usize) -> Self {
+        let send_time = send_time.filter(|&send_time| send_time > now);
         Self {
-            sent: Vec::new(),
-            coordinator,
-            shard_count: routes.settings.shards,
-            times,
-            progress: StepProgress::new(now.max(times.send_by)),
+            sent: Vec::with_capacity(expected_call_count),
             tenant_latency: None,
+            coordinator: search.coordinator,
+            mailbox: search.mailbox.clone(),
+            step: search.mailbox.begin_step(send_time.unwrap_or(now)),
+            shard_count: search.routes.settings.shards,
+            send_time,
+            deadline: search.deadline,
+            outgoing_calls: Vec::new(),
+            interests: SmallVec::new(),
+            polled_calls: FuturesUnordered::new(),
             prepaid_call_count: None,
-            responses: FuturesUnordered::new(),
-            timer: None,
+            has_new_hedges: false,
+            timer: Timer::default(),
         }
     }
 
@@ -91,83 +121,106 @@ impl<'a, T> HedgedCalls<'a, T> {
     pub fn send_request(
         &mut self,
         node: NodeId,
-        request: Request,
+        request: CallRequest,
         work: T,
         weight: f32,
         now: Instant,
         hedge_delay: Duration,
     ) {
-        let searched_count = if let Request::Search(call) = &request { call.shards.len() } else { 0 };
-        let (cluster, times) = (&self.coordinator.cluster, self.times);
-        let share = searched_count as f64 / f64::from(self.shard_count);
-        self.add_call(node, move || cluster.call_within(node, request, times), work, weight, now, hedge_delay).share =
-            share;
+        let Coordinator { cluster, health, node_id, .. } = self.coordinator;
+        let searched_count = if let CallRequest::Search(call) = &request { call.shards.len() } else { 0 };
+        let call = BatchCall { request, deadline: self.deadline };
+        if node == *node_id {
+            return self.add_polled_call(node, cluster.answer_locally(call), work, weight, now, hedge_delay);
+        }
+        let is_unpaid_hedge = self.prepaid_call_count == Some(0);
+        self.prepaid_call_count = self.prepaid_call_count.map(|count| count.saturating_sub(1));
+        let caller = Caller {
+            mailbox: self.mailbox.clone(),
+            step: self.step,
+            call_index: self.sent.len(),
+            weight,
+            share: searched_count as f64 / f64::from(self.shard_count),
+            allowance: self.tenant_latency.map_or(Duration::ZERO, |it| health.compute_allowance(it.get_latency())),
+            hedge_delay,
+            is_unpaid_hedge,
+        };
+        self.outgoing_calls.reserve(self.sent.capacity() - self.sent.len());
+        self.outgoing_calls.push(OutgoingCall { node, call, caller });
+        self.push_call(node, CallState::Batched, work, weight, now.max(self.send_time.unwrap_or(now)));
     }
 
-    /// Like [`HedgedCalls::send_request`], for the call whose response `start_call` awaits.
-    pub fn add_call<F: Future<Output = Result<Response, CallError>> + Send>(
+    /// Like [`HedgedCalls::send_request`], for a call that is in no round.
+    pub fn add_polled_call(
         &mut self,
         node: NodeId,
-        start_call: impl FnOnce() -> F + Send + 'a,
+        reply: impl Future<Output = Reply> + Send + 'a,
         work: T,
         weight: f32,
         now: Instant,
         hedge_delay: Duration,
-    ) -> &mut Call<T> {
-        let (health, index) = (&self.coordinator.health, self.sent.len());
-        let sent_at = now.max(self.times.send_by);
-        let allowance = self.tenant_latency.map_or(Duration::ZERO, |it| health.compute_allowance(it.get_latency()));
-        health.record_request(node, sent_at + allowance);
-        self.progress.record_call(weight);
-        // The shards of one late node go to several others, and each of those calls costs as much as the hedge.
-        match &mut self.prepaid_call_count {
-            Some(0) => health.charge_hedge(),
-            Some(count) => *count -= 1,
-            None => {}
-        }
-        self.responses.push(Box::pin(async move { (index, start_call().await) }));
-        let state = CallState::Active(sent_at + allowance + hedge_delay);
-        self.sent.push_mut(Call { node, state, work, sent_at, share: 0.0, weight, allowance, answered_at: None })
+    ) {
+        let index = self.sent.len();
+        self.coordinator.health.record_request(node, now);
+        self.mailbox.update_progress(|progress| progress.record_call(weight));
+        self.polled_calls.push(Box::pin(async move { (index, reply.await) }));
+        self.push_call(node, CallState::Polled(now.max(self.send_time.unwrap_or(now)) + hedge_delay), work, weight, now);
     }
 
-    /// Returns when the first active call is late.
+    fn push_call(&mut self, node: NodeId, state: CallState, work: T, weight: f32, sent_at: Instant) {
+        let durations = CallDurations::default();
+        self.sent.push(Call { node, state, work, durations, sent_at, weight, answered_at: None });
+    }
+
+    /// Returns when the first polled call is late.
     pub fn get_next_late_time(&self) -> Option<Instant> {
         let get_late_time =
-            |call: &Call<T>| if let CallState::Active(late_at) = call.state { Some(late_at) } else { None };
-        self.sent.iter().filter_map(get_late_time).min()
+            |call: &Call<T>| if let CallState::Polled(late_at) = call.state { Some(late_at) } else { None };
+        self.sent.iter().filter(|_| !self.polled_calls.is_empty()).filter_map(get_late_time).min()
     }
 
-    /// Returns the next call that finishes and the time, or `None` at `wake_at`.
-    pub async fn wait_for_response(&mut self, wake_at: Instant) -> Option<(Completion, Instant)> {
-        let Coordinator { runtime, health, node_id, .. } = self.coordinator;
-        let timer = &mut self.timer;
-        let sleep = async {
-            timer.take_if(|(time, _)| *time > wake_at);
-            loop {
-                timer.get_or_insert_with(|| (wake_at, runtime.clock.sleep_until(wake_at))).1.as_mut().await;
-                if timer.take().is_some_and(|(time, _)| time == wake_at) {
-                    break;
-                }
-            }
-        };
-        let (index, response) = tokio::select! {
+    /// Returns the next call that finishes. Returns `None` at `wake_at`, or when a round has hedged a call.
+    pub async fn wait_for_response(&mut self, wake_at: Instant) -> Option<Completion> {
+        let Coordinator { runtime, rounds, .. } = self.coordinator;
+        if !self.outgoing_calls.is_empty() {
+            let send_time = self.send_time.filter(|_| self.interests.is_empty());
+            self.interests.push(rounds.submit_calls(&self.mailbox, &mut self.outgoing_calls, send_time));
+        }
+        let event = tokio::select! {
             biased;
-            Some(completion) = self.responses.next() => completion,
-            () = sleep => return None,
+            event = poll_fn(|context| self.mailbox.poll_event(context)) => event,
+            Some((call_index, reply)) = self.polled_calls.next() => self.create_event(call_index, reply),
+            () = self.timer.sleep_until(runtime, wake_at) => return None,
         };
-        let (call, now) = (&mut self.sent[index], runtime.now());
-        call.state = CallState::Finished;
-        call.answered_at = matches!(response, Ok(Response::Search(_) | Response::Confirm(_))).then_some(now);
-        if self.progress.record_response(call.weight, now)
-            && let Some(latency) = self.tenant_latency.filter(|_| call.answered_at.is_some())
-        {
-            latency.record_latency(call.get_latency(now));
+        match event {
+            Event::Hedged(call_index) => {
+                self.sent[call_index].state = CallState::Hedged;
+                *self.prepaid_call_count.get_or_insert(0) += 1;
+                self.has_new_hedges = true;
+                None
+            }
+            Event::Replied { call_index, reply: Reply { result, durations }, byte_count, sent_at, received_at, is_median } => {
+                let call = &mut self.sent[call_index];
+                (call.state, call.durations, call.sent_at) = (CallState::Finished, durations, sent_at);
+                call.answered_at = result.is_ok().then_some(received_at);
+                if let Some(latency) = self.tenant_latency.filter(|_| is_median && result.is_ok()) {
+                    latency.record_latency(received_at - sent_at);
+                }
+                Some(Completion { call_index, result, byte_count, received_at })
+            }
         }
-        if response.is_ok() && call.node != *node_id {
-            health.record_response(call.node, call.sent_at, call.allowance, now);
-            health.record_work(call.share);
+    }
+
+    /// Does for a polled call what a round does for its own.
+    fn create_event(&self, call_index: usize, reply: Reply) -> Event {
+        let Coordinator { runtime, health, node_id, .. } = self.coordinator;
+        let (Call { node, sent_at, weight, .. }, received_at) = (&self.sent[call_index], runtime.now());
+        if reply.result.is_ok() && node != node_id {
+            health.record_response(*node, *sent_at, Duration::ZERO, received_at);
         }
-        Some(((index, response), now))
+        let is_median = self.mailbox.update_progress(|progress| progress.record_response(*weight, received_at));
+        let byte_count = reply.estimate_byte_count();
+        Event::Replied { call_index, reply, byte_count, sent_at: *sent_at, received_at, is_median }
     }
 
     /// Compares those of the first `call_count` calls that went to other nodes inside this zone, or those outside it.
@@ -190,34 +243,29 @@ impl<'a, T> HedgedCalls<'a, T> {
         }
     }
 
-    /// Decides on each late call. Returns whether the work of one must now go to other replicas.
+    /// Decides on each late polled call. Returns whether the work of any call must now go to other replicas.
     pub fn hedge_late_calls(&mut self, now: Instant) -> bool {
-        let Coordinator { cluster, health, search_metrics, .. } = self.coordinator;
-        let mut hedge_count = 0;
-        for call in
-            self.sent.iter_mut().filter(|call| matches!(call.state, CallState::Active(late_at) if late_at <= now))
-        {
-            let hedge = match cluster.is_node_alive(call.node) {
-                true => health.decide_hedge(
-                    call.node,
-                    call.sent_at + call.allowance,
-                    call.share,
-                    &self.progress,
-                    now,
-                    || cluster.probe_node(call.node),
-                ),
-                false => Hedge::Now,
+        let Coordinator { cluster, health, rounds, .. } = self.coordinator;
+        let is_late = |call: &&mut Call<T>| matches!(call.state, CallState::Polled(late_at) if late_at <= now);
+        for call in self.sent.iter_mut().filter(is_late) {
+            let has_stragglers = self.mailbox.update_progress(|progress| progress.has_stragglers(now));
+            let hedge = match health.examine_late_call(call.node, call.sent_at, has_stragglers, now) {
+                _ if !cluster.is_node_alive(call.node) => Hedge::Now,
+                Hedge::Now => {
+                    cluster.probe_node(call.node);
+                    health.decide_hedge(call.node, 0.0, now)
+                }
+                hedge => hedge,
             };
-            call.state = match hedge {
-                Hedge::Now => CallState::Hedged,
-                Hedge::NotBefore(instant) => CallState::Active(instant),
-            };
-            hedge_count += u64::from(call.state == CallState::Hedged);
+            if let Hedge::NotBefore(instant) = hedge {
+                call.state = CallState::Polled(instant);
+                continue;
+            }
+            call.state = CallState::Hedged;
+            rounds.hedges.increment(1);
+            *self.prepaid_call_count.get_or_insert(0) += 1;
+            self.has_new_hedges = true;
         }
-        search_metrics.hedges.increment(hedge_count);
-        if hedge_count > 0 {
-            *self.prepaid_call_count.get_or_insert(0) += hedge_count;
-        }
-        hedge_count > 0
+        std::mem::take(&mut self.has_new_hedges)
     }
 }

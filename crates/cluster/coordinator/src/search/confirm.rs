@@ -106,10 +106,11 @@ impl Search<'_> {
             let needs_votes =
                 self.request.consistency == Consistency::Validated && !self.current_shards.contains(&shard);
             let mut tally = Tally::new(if needs_votes { Verdict::Open } else { Verdict::Current });
-            if let Some(&Some(vote)) = part.votes.get(view) {
+            let key_hashes = entry_indexes.iter().map(|&index| self.compute_key_hash(&page[index]));
+            if let Some(vote) = part.views.get_vote(view).and_then(|vote| vote.derive_vote(key_hashes)) {
                 tally.add_vote(part.node, vote);
             }
-            ShardHits::new(shard, part.positions[view], part_index, entry_indexes, tally)
+            ShardHits::new(shard, part.views.positions[view], part_index, entry_indexes, tally)
         };
         let mut order: SmallVec<[usize; 16]> = (0..page.len()).collect();
         order.sort_unstable_by_key(|&index| page[index].shard);

@@ -11,12 +11,11 @@ use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
 use super::Search;
-use super::calls::{Call, CallState, HedgedCalls};
+use super::calls::{Call, CallState, Completion, HedgedCalls};
 use super::fusion::PageEntry;
 use super::tally::{Tally, Verdict};
-use crate::CallError;
 use crate::probes::Probe;
-use crate::protocol::{CallTimes, Check, ConfirmCall, Fetch, Request, Response};
+use crate::protocol::{Answer, CallRequest, Check, ConfirmCall, ConfirmReply, Failure, Fetch, Reply};
 
 /// The most doublings of the time that a search grants a slow node before it asks another.
 const MAX_DOUBLINGS: u32 = 6;
@@ -124,7 +123,7 @@ impl Search<'_> {
                 lost_parts: Vec::new(),
                 was_refused: false,
             },
-            calls: HedgedCalls::new(self.coordinator, self.routes, now, CallTimes::new(self.deadline)),
+            calls: HedgedCalls::new(self, now, None, 0),
             planned: Vec::new(),
         };
         fetching.use_probes(now);
@@ -132,9 +131,11 @@ impl Search<'_> {
         let first_call_count = fetching.planned.len();
         while fetching.must_wait() {
             fetching.send_planned_calls();
-            let wake_at = fetching.calls.get_next_late_time().unwrap_or_else(|| runtime.now() + LIVENESS_INTERVAL);
-            match fetching.calls.wait_for_response(wake_at.min(step_deadline)).await {
-                Some(((call_index, response), now)) => fetching.handle_response(call_index, response, now)?,
+            let has_hedged_calls = fetching.calls.sent.iter().any(|call| call.state == CallState::Hedged);
+            let liveness_check = has_hedged_calls.then(|| runtime.now() + LIVENESS_INTERVAL);
+            let timers = fetching.calls.get_next_late_time().into_iter().chain(liveness_check);
+            match fetching.calls.wait_for_response(timers.fold(step_deadline, Instant::min)).await {
+                Some(completion) => fetching.handle_response(completion)?,
                 None if runtime.now() >= step_deadline => {
                     let missing = fetching.contents.shards.iter().filter(|hits| !hits.has_documents);
                     fetching.contents.lost_parts.extend(missing.map(|hits| hits.part_index));
@@ -181,10 +182,12 @@ impl Fetching<'_, '_> {
                 self.contents.add_probe_votes(self.search, self.page, probe, &checked);
             } else if !checked.is_empty() {
                 let (node, probe) = (probe.node, probe.clone());
-                let wait_for_reply =
-                    || async move { probe.wait_for_reply().await.map(|()| Response::Probe(Vec::new())) };
+                let reply = async move {
+                    let answer = Answer::Confirm(ConfirmReply { documents: Vec::new(), votes: Vec::new() });
+                    Reply::from(probe.wait_for_reply().await.and(Ok(answer)).or(Err(Failure::Lost)))
+                };
                 let work = Assignment { checked, probe_index: Some(probe_index), ..Assignment::default() };
-                self.calls.add_call(node, wait_for_reply, work, 1.0, now, self.compute_hedge_delay());
+                self.calls.add_polled_call(node, reply, work, 1.0, now, self.compute_hedge_delay());
             }
         }
     }
@@ -312,11 +315,9 @@ impl Fetching<'_, '_> {
         }
         let now = coordinator.runtime.now();
         let hedge_delay = self.compute_hedge_delay();
-        // A local request runs as soon as it is polled, so it goes last.
-        self.planned.sort_by_key(|&(node, _)| node == coordinator.node_id);
         for (node, mut work) in std::mem::take(&mut self.planned) {
             work.pinned.sort_by_key(|&index| self.contents.shards[index as usize].part_index);
-            let request = Request::Confirm(self.build_request(&work));
+            let request = CallRequest::Confirm(self.build_request(&work));
             self.calls.send_request(node, request, work, 1.0, now, hedge_delay);
         }
     }
@@ -334,7 +335,7 @@ impl Fetching<'_, '_> {
                         .map(|&index| (hits.shard, self.page[index].row, self.page[index].id.clone())),
                 );
             }
-            Fetch { pin: parts[get_hits(&indexes[0]).part_index].pin.clone(), rows }
+            Fetch { pin: parts[get_hits(&indexes[0]).part_index].views.pin.clone(), rows }
         });
         let mut by_id = call.by_id.iter().peekable();
         let checks = call.checked.iter().map(|index| {
@@ -352,27 +353,21 @@ impl Fetching<'_, '_> {
         }
     }
 
-    fn handle_response(
-        &mut self,
-        call_index: usize,
-        response: Result<Response, CallError>,
-        now: Instant,
-    ) -> Result<()> {
+    fn handle_response(&mut self, completion: Completion) -> Result<()> {
+        let Completion { call_index, result, byte_count, received_at: now } = completion;
         let coordinator = self.search.coordinator;
         let Call { node, ref work, .. } = self.calls.sent[call_index];
-        self.search.resources.add_memory(response.as_ref().map_or(0, Response::estimate_byte_count))?;
-        let reply = match response {
-            Ok(Response::Confirm(reply)) => reply,
-            Ok(Response::Probe(_)) => {
-                if let Some(index) = work.probe_index {
-                    self.contents.add_probe_votes(self.search, self.page, &self.search.probes[index], &work.checked);
-                }
+        self.search.resources.add_memory(byte_count)?;
+        let reply = match (result, work.probe_index) {
+            (Ok(Answer::Confirm(reply)), None) => reply,
+            (Ok(_), Some(index)) => {
+                self.contents.add_probe_votes(self.search, self.page, &self.search.probes[index], &work.checked);
                 return Ok(());
             }
-            Ok(Response::TooLarge) => return Err(create_response_size_error()),
-            Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
-            _ => {
-                self.contents.was_refused |= matches!(response, Ok(Response::Overloaded)) && now < self.search.deadline;
+            (Err(Failure::TooLarge), _) => return Err(create_response_size_error()),
+            (Err(Failure::Dropped), _) => return Err(self.search.routes.create_dropped_error()),
+            (result, _) => {
+                self.contents.was_refused |= matches!(result, Err(Failure::Overloaded)) && now < self.search.deadline;
                 coordinator.health.penalize(node, now);
                 return Ok(());
             }

@@ -4,17 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use raftsearch_admission::{Cause, ExecutionError};
-use raftsearch_index::Query;
+use raftsearch_index::{Candidates, Query};
 use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, Routing, ShardId};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
-use super::calls::{Call, CallState, HedgedCalls};
+use super::calls::{Call, CallState, Completion, HedgedCalls};
 use super::resources::describe_execution_error;
 use super::{Part, Search};
-use crate::CallError;
 use crate::page_groupings::GROUPING_TIMEOUT;
-use crate::protocol::{AT_ONCE, CallTimes, MinimumIndex, Omission, Pin, Request, Response, SearchCall, SearchReply};
+use crate::protocol::{Answer, CallRequest, Failure, MinimumIndex, Omission, Pin, SearchCall, SearchedViews};
 
 /// How long a node waits for a minimum index before another replica is asked. It doubles with each retry.
 const FIRST_INDEX_WAIT: Duration = Duration::from_millis(8);
@@ -39,6 +38,10 @@ struct Gathering<'s, 'a> {
     calls: HedgedCalls<'a, Assignment>,
     /// Replaces the search's own query in every request.
     lookup_query: Option<Arc<Query>>,
+    /// When the search last stopped waiting.
+    now: Instant,
+    /// At least the result of [`Search::count_covered_shards`].
+    covered_count: usize,
     /// Whether some shard may be neither in a part nor in an active call.
     has_unassigned_shards: bool,
     /// The slow nodes that are asked only if the other replicas fail.
@@ -66,16 +69,16 @@ impl Search<'_> {
         self.resources.set_memory(self.parts.iter().map(|part| part.candidates.estimate_byte_count()).sum())?;
         let mut step_deadline = self.compute_step_deadline();
         let is_first_step = self.repeat_count == 0 && repeated_parts.is_empty() && self.abandoned_shards.is_empty();
-        let send_by = self.batch.map_or(AT_ONCE, |batch| batch.send_time);
+        let (now, send_time) = (runtime.now(), self.batch.map(|batch| batch.send_time));
+        let node_count = self.routes.get_cover(now).assignments.len().min(self.span.get_shards().len());
+        self.parts.reserve(node_count.saturating_sub(self.parts.len()));
+        let covered_count = self.count_covered_shards();
         let mut gathering = Gathering {
-            calls: HedgedCalls::new(
-                self.coordinator,
-                self.routes,
-                runtime.now(),
-                CallTimes { send_by, deadline: self.deadline },
-            ),
+            calls: HedgedCalls::new(self, now, send_time, if is_first_step { node_count } else { 0 }),
             search: self,
             lookup_query,
+            now,
+            covered_count,
             has_unassigned_shards: true,
             diverted_nodes: SmallVec::new(),
             retry_at: None,
@@ -100,10 +103,10 @@ impl Search<'_> {
             }
         }
         for part in repeated_parts {
-            gathering.send_request(part.node, part.shards, part.query, Some(part.pin));
+            gathering.send_request(part.node, part.shards, part.query, Some(part.views.pin.clone()));
         }
         while !gathering.is_complete() {
-            let now = runtime.now();
+            let now = gathering.now;
             if now >= step_deadline {
                 // Until the search's own deadline, the shards of tokens are still waited for.
                 let is_final = now >= gathering.search.deadline;
@@ -119,19 +122,24 @@ impl Search<'_> {
             }
             let timers = gathering.calls.get_next_late_time().into_iter().chain(gathering.retry_at);
             match gathering.calls.wait_for_response(timers.fold(step_deadline, Instant::min)).await {
-                Some(((call_index, response), now)) => gathering.handle_response(call_index, response, now)?,
+                Some(completion) => gathering.handle_response(completion)?,
                 None => gathering.handle_timers(runtime.now()),
             }
+            gathering.now = runtime.now();
         }
         gathering.calls.record_latencies(gathering.search.routes, usual_call_count, true);
         Ok(())
+    }
+
+    fn count_covered_shards(&self) -> usize {
+        self.parts.iter().map(|part| part.shards.len()).sum::<usize>() + self.abandoned_shards.len()
     }
 }
 
 impl Gathering<'_, '_> {
     fn is_complete(&self) -> bool {
-        let covered_count: usize = self.search.parts.iter().map(|part| part.shards.len()).sum();
-        covered_count + self.search.abandoned_shards.len() == self.search.span.get_shards().len()
+        let shard_count = self.search.span.get_shards().len();
+        self.covered_count >= shard_count && self.search.count_covered_shards() == shard_count
     }
 
     fn build_query(&mut self, shards: &[ShardId]) -> Arc<Query> {
@@ -143,17 +151,13 @@ impl Gathering<'_, '_> {
     /// cover leaves out.
     fn send_usual_requests(&mut self) {
         let coordinator = self.search.coordinator;
-        let now = coordinator.runtime.now();
+        let now = self.now;
         let cover = self.search.routes.get_cover(now);
         let assignments = cover.select_assignments(&self.search.span);
-        // A local request runs as soon as it is polled, so it goes last.
-        let is_remote = |node: NodeId| node != coordinator.node_id;
-        let remote = assignments.iter().filter(|(node, _)| is_remote(*node));
-        let local = assignments.iter().filter(|(node, _)| !is_remote(*node));
         let shares = self.search.routes.shares.get_table();
         let slot = self.search.get_slot(now);
         let mut assigned_count = 0;
-        for (node, shards) in remote.chain(local) {
+        for (node, shards) in assignments.iter() {
             if shares.is_diverted(*node, slot) {
                 coordinator.search_metrics.diverted_requests.increment(1);
                 self.diverted_nodes.push(*node);
@@ -176,7 +180,7 @@ impl Gathering<'_, '_> {
             .filter(|((shard, _), _)| shards.binary_search(shard).is_ok())
             .map(|(&(shard, leadership), &index)| MinimumIndex(shard, Position { index, leadership }))
             .collect();
-        let sent_at = coordinator.runtime.now();
+        let sent_at = self.now;
         let wait = if minimum_indexes.is_empty() { Duration::ZERO } else { self.scale_by_retries(FIRST_INDEX_WAIT) };
         let wait = wait.min((deadline - sent_at) / 2);
         let mut hedge_delay =
@@ -192,7 +196,7 @@ impl Gathering<'_, '_> {
             is_validated: request.consistency == Consistency::Validated,
             pin,
             query: query.clone(),
-            is_batched: self.search.batch.is_some_and(|batch| sent_at < batch.send_time),
+            is_batched: false,
         };
         let weight = match routes.settings.routing {
             Routing::Hash => 1.0,
@@ -200,7 +204,7 @@ impl Gathering<'_, '_> {
         };
         self.calls.send_request(
             node,
-            Request::Search(call),
+            CallRequest::Search(call),
             Assignment { shards, query },
             weight,
             sent_at,
@@ -261,6 +265,7 @@ impl Gathering<'_, '_> {
                     && !self.is_hedged(shard, |_| true)
                     && !coordinator.has_live_majority(routes.get_group(shard))
             });
+            self.covered_count += exhausted_shards.len();
             self.search.abandon_shards(exhausted_shards)?;
         }
         Ok(())
@@ -280,6 +285,7 @@ impl Gathering<'_, '_> {
 
     fn abandon_shards(&mut self, shards: Vec<ShardId>) -> Result<()> {
         self.has_unassigned_shards = true;
+        self.covered_count += shards.len();
         self.search.abandon_shards(shards)
     }
 
@@ -295,17 +301,13 @@ impl Gathering<'_, '_> {
         }
     }
 
-    fn handle_response(
-        &mut self,
-        call_index: usize,
-        response: Result<Response, CallError>,
-        now: Instant,
-    ) -> Result<()> {
+    fn handle_response(&mut self, completion: Completion) -> Result<()> {
+        let Completion { call_index, result, byte_count, received_at: now } = completion;
         let coordinator = self.search.coordinator;
         let Call { node, ref work, .. } = self.calls.sent[call_index];
-        match response {
-            Ok(Response::Search(reply)) => {
-                for &(shard, omission) in &reply.omissions {
+        match result {
+            Ok(Answer::Search(views, candidates)) => {
+                for &(shard, omission) in &views.omissions {
                     if let Omission::OutsideHistory(leadership) = omission
                         && let Some(&index) = self.search.minimum_indexes.get(&(shard, leadership))
                     {
@@ -313,19 +315,19 @@ impl Gathering<'_, '_> {
                         return Err(token.create_loss_error());
                     }
                 }
-                self.search.resources.add_memory(reply.candidates.estimate_byte_count())?;
-                self.accept_reply(call_index, reply, now);
+                self.search.resources.add_memory(byte_count)?;
+                self.accept_reply(call_index, views, candidates, now);
             }
-            Ok(Response::TooLarge) => return Err(describe_execution_error(ExecutionError::MemoryLimit)),
-            Ok(Response::Dropped) => return Err(self.search.routes.create_dropped_error()),
-            Ok(Response::NeedsVersion(version)) => {
+            Err(Failure::TooLarge) => return Err(describe_execution_error(ExecutionError::MemoryLimit)),
+            Err(Failure::Dropped) => return Err(self.search.routes.create_dropped_error()),
+            Err(Failure::NeedsVersion(version)) => {
                 self.search.required_version = version;
                 return Err(self.search.routes.create_shard_error(ErrorCode::ShardsUnreachable, work.shards.to_vec()));
             }
-            response => {
+            result => {
                 self.was_interrupted |= now >= self.search.deadline && coordinator.cluster.is_node_alive(node);
-                self.search.was_refused |= matches!(response, Ok(Response::Overloaded)) && now < self.search.deadline;
-                if !matches!(response, Ok(Response::Overloaded)) {
+                self.search.was_refused |= matches!(result, Err(Failure::Overloaded)) && now < self.search.deadline;
+                if !matches!(result, Err(Failure::Overloaded)) {
                     coordinator.health.penalize(node, now);
                 } else if now < self.search.deadline && !self.search.routes.shares.get_table().is_outlier(node) {
                     self.refusal_count += 1;
@@ -344,23 +346,23 @@ impl Gathering<'_, '_> {
         Ok(())
     }
 
-    /// Turns `reply` into a part, unless it overlaps a part that it cannot replace.
-    fn accept_reply(&mut self, call_index: usize, reply: SearchReply, now: Instant) {
+    /// Turns a reply into a part, unless it overlaps a part that it cannot replace.
+    fn accept_reply(&mut self, call_index: usize, views: Arc<SearchedViews>, candidates: Candidates, now: Instant) {
         let Call { node, work: Assignment { ref shards, ref query }, .. } = self.calls.sent[call_index];
         let mut shards = shards.clone();
-        if !reply.omissions.is_empty() {
-            for &(shard, omission) in &reply.omissions {
+        if !views.omissions.is_empty() {
+            for &(shard, omission) in &views.omissions {
                 self.search.record_failure(shard, node, omission);
             }
-            let unavailable = reply.omissions.iter().filter(|&&(_, cause)| cause == Omission::Unavailable);
+            let unavailable = views.omissions.iter().filter(|&&(_, cause)| cause == Omission::Unavailable);
             self.search.routes.avoid_replicas(node, unavailable.map(|&(shard, _)| shard), Cause::Unavailable, now);
-            let is_searched = |shard: &ShardId| reply.omissions.binary_search_by_key(shard, |&(id, _)| id).is_err();
+            let is_searched = |shard: &ShardId| views.omissions.binary_search_by_key(shard, |&(id, _)| id).is_err();
             shards = shards.iter().copied().filter(is_searched).collect();
             self.has_unassigned_shards = true;
         }
         let contains = |shard: &ShardId| shards.binary_search(shard).is_ok();
         let mut is_acceptable = !shards.is_empty()
-            && shards.len() == reply.positions.len()
+            && shards.len() == views.positions.len()
             && !self.search.abandoned_shards.iter().any(contains);
         // Two calls share a shard only after a hedge.
         if self.has_hedged {
@@ -372,8 +374,8 @@ impl Gathering<'_, '_> {
             }
         }
         if is_acceptable {
-            let SearchReply { positions, votes, pin, candidates, .. } = reply;
-            self.search.parts.push(Part { node, shards, positions, votes, pin, query: query.clone(), candidates });
+            self.covered_count += shards.len();
+            self.search.parts.push(Part { node, shards, views, query: query.clone(), candidates });
         } else {
             self.has_unassigned_shards = true;
         }

@@ -98,9 +98,7 @@ impl Search<'_> {
         let create_lookup = |part: &Part| Part {
             node: part.node,
             shards: part.shards.clone(),
-            positions: Vec::new(),
-            votes: Vec::new(),
-            pin: part.pin.clone(),
+            views: part.views.clone(),
             query: query.clone(),
             candidates: Default::default(),
         };

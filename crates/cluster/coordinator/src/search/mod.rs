@@ -48,7 +48,8 @@ use self::rules::{add_sort_tags, remove_sort_tag};
 use crate::cover::Assignment;
 use crate::page_groupings::hash_paged_search;
 use crate::probes::Probe;
-use crate::protocol::{Omission, Pin, Vote};
+use crate::protocol::{Omission, SearchedViews};
+use crate::rounds::Mailbox;
 use crate::slots::{Batch, TimeSlot};
 use crate::{CollectionRoutes, Coordinator};
 
@@ -57,7 +58,6 @@ const SILENT_NODE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Counts the steps beyond a search's usual two round trips.
 pub(crate) struct SearchMetrics {
-    pub hedges: Counter,
     pub probes: Counter,
     inconclusive_probes: Counter,
     diverted_requests: Counter,
@@ -70,7 +70,6 @@ pub(crate) struct SearchMetrics {
 impl SearchMetrics {
     pub fn new() -> Self {
         Self {
-            hedges: counter!("raftsearch_search_hedges_total"),
             probes: counter!("raftsearch_search_probes_total"),
             inconclusive_probes: counter!("raftsearch_search_inconclusive_probes_total"),
             diverted_requests: counter!("raftsearch_search_diverted_requests_total"),
@@ -85,11 +84,9 @@ impl SearchMetrics {
 /// The response of one node for some shards.
 struct Part {
     node: NodeId,
-    /// The searched shards, in ascending order. A candidate's `view` indexes this list and `positions`.
+    /// The searched shards, in ascending order. A candidate's `view` indexes this list and those of `views`.
     shards: Arc<[ShardId]>,
-    positions: Vec<LogIndex>,
-    votes: Vec<Option<Vote>>,
-    pin: Pin,
+    views: Arc<SearchedViews>,
     query: Arc<Query>,
     candidates: Candidates,
 }
@@ -111,6 +108,7 @@ struct Search<'a> {
     /// The shards that can hold the searched tenants. No other shard is asked.
     span: Span,
     batch: Option<Batch>,
+    mailbox: Arc<Mailbox>,
     /// The requests of an earlier page, which replace the usual ones.
     page_grouping: Option<Vec<Assignment>>,
     deadline: Instant,
@@ -131,13 +129,14 @@ struct Search<'a> {
     repeat_count: u32,
     /// Whether a node has refused one of its calls as overloaded.
     was_refused: bool,
-    /// It exceeds the version of `queries` after a [`crate::protocol::Response::NeedsVersion`].
+    /// It exceeds the version of `queries` after a [`crate::protocol::Failure::NeedsVersion`].
     required_version: FormatVersion,
 }
 
 impl Drop for Search<'_> {
     /// Freeing millions of facet values takes too long for a worker that serves connections.
     fn drop(&mut self) {
+        self.mailbox.release_round();
         if self.resources.get_memory_bytes() > MAX_INLINE_FREED_BYTES {
             let parts = std::mem::take(&mut self.parts);
             self.coordinator.runtime.tasks.spawn_blocking(Pool::Search, Box::new(|| drop(parts)));
@@ -245,6 +244,7 @@ impl Coordinator {
             routes,
             request,
             batch: None,
+            mailbox: Arc::default(),
             page_grouping: None,
             deadline,
             resources: SearchResources::new(self, routes, request, deadline),
@@ -283,7 +283,7 @@ fn collect_minimum_indexes(
 
 impl Search<'_> {
     async fn build_response(&mut self) -> Result<SearchResponse> {
-        let response = self.find_hits().await.map_err(|error| self.attribute_to_overload(error))?;
+        let response = self.mailbox.clone().run_search(self.find_hits()).await.map_err(|error| self.attribute_to_overload(error))?;
         Ok(self.describe_coverage(response))
     }
 
@@ -505,7 +505,7 @@ impl Search<'_> {
 /// Returns the log index of each searched shard's view, in ascending shard order.
 fn list_positions(parts: &[Part]) -> Vec<(ShardId, LogIndex)> {
     let mut positions: Vec<_> =
-        parts.iter().flat_map(|part| part.shards.iter().copied().zip(part.positions.iter().copied())).collect();
+        parts.iter().flat_map(|part| part.shards.iter().copied().zip(part.views.positions.iter().copied())).collect();
     positions.sort_unstable();
     positions
 }
@@ -519,6 +519,6 @@ fn locate_shard(parts: &[Part], shard: ShardId) -> (usize, u32) {
 impl Part {
     /// Returns the log index of the view of `shard`, if this part has one.
     fn get_position(&self, shard: ShardId) -> Option<LogIndex> {
-        self.shards.binary_search(&shard).ok().map(|index| self.positions[index])
+        self.shards.binary_search(&shard).ok().map(|index| self.views.positions[index])
     }
 }

@@ -125,8 +125,8 @@ pub(super) struct QueryBuilder {
     pub identifiers: Vec<Identifier<usize>>,
     /// The query that asks for the whole window.
     full_query: Arc<Query>,
-    /// The last query with shorter candidate lists, and its vector limit.
-    short_query: Option<(usize, Arc<Query>)>,
+    /// The queries with shorter candidate lists, each after its vector limit.
+    short_queries: Vec<(usize, Arc<Query>)>,
 }
 
 impl QueryBuilder {
@@ -194,7 +194,7 @@ impl QueryBuilder {
     }
 
     pub fn from_query(query: Query, window: usize) -> Self {
-        Self { window, text: None, identifiers: Vec::new(), full_query: Arc::new(query), short_query: None }
+        Self { window, text: None, identifiers: Vec::new(), full_query: Arc::new(query), short_queries: Vec::new() }
     }
 
     /// Makes a document with one of `terms` match without the words that `operator` requires. Returns whether that
@@ -209,7 +209,7 @@ impl QueryBuilder {
             for &term in terms.iter().take(MAX_EXPANDED_WORDS) {
                 if clause.words != [(term, 0)] && !clause.alternatives.contains(&term) {
                     clause.alternatives.push(term);
-                    (self.short_query, is_changed) = (None, true);
+                    (self.short_queries, is_changed) = (Vec::new(), true);
                 }
             }
         }
@@ -235,7 +235,7 @@ impl QueryBuilder {
         if let Some(vector) = &mut query.vector {
             (vector.limit, vector.window) = (window, window);
         }
-        (self.window, self.short_query) = (window, None);
+        (self.window, self.short_queries) = (window, Vec::new());
     }
 
     /// Returns the query for a node that searches `share` of a tenant. A hash assigns its documents to shards, so the
@@ -253,7 +253,7 @@ impl QueryBuilder {
         if limit >= self.window {
             return self.full_query.clone();
         }
-        if let Some((_, query)) = self.short_query.as_ref().filter(|(last_limit, _)| *last_limit == limit) {
+        if let Some((_, query)) = self.short_queries.iter().find(|(other_limit, _)| *other_limit == limit) {
             return query.clone();
         }
         let mut query = Query::clone(&self.full_query);
@@ -263,7 +263,7 @@ impl QueryBuilder {
         if let Some(vector) = &mut query.vector {
             vector.limit = limit;
         }
-        self.short_query.insert((limit, Arc::new(query))).1.clone()
+        self.short_queries.push_mut((limit, Arc::new(query))).1.clone()
     }
 
     /// Returns the query for the first `limit` of the keyword ranking under `statistics`. It has a vector ranking only

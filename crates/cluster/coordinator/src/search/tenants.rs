@@ -24,7 +24,7 @@ impl Coordinator {
             Extension { tenants: Some(TenantQuery { after: after.to_owned(), limit }), ..Extension::default() };
         let query = Query { extension: Some(Box::new(extension)), ..Query::default() };
         let mut search = self.begin_search(routes, &request, QueryBuilder::from_query(query, 0), deadline)?;
-        search.find_hits().await?;
+        search.mailbox.clone().run_search(search.find_hits()).await?;
         // A tenant among the first `limit` of the cluster is among the first `limit` of every node that has it.
         let mut totals = BTreeMap::<&str, u64>::new();
         for (tenant, count) in iterate_summaries(&search.parts).flat_map(|(_, summary)| &summary.tenants) {
