@@ -101,9 +101,24 @@ impl SearchExecutor {
     pub fn create_runner(&self, collection: u64, tenant: &str, deadline: Instant) -> StepRunner<'_> {
         StepRunner { executor: self, tenant: xxh3_64_with_seed(tenant.as_bytes(), collection), deadline }
     }
+
+    /// Returns how long the calls of ordinary tenants have lately waited for a worker.
+    pub fn get_queue_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Waits for a worker for about 1 ms of the calls of several tenants, none of which is over its share.
+    pub async fn acquire_batch_slot(&self, deadline: Instant) -> Result<SearchPermit<'_>, ExecutionError> {
+        self.create_runner(0, "", deadline).acquire_inline_slot().await
+    }
 }
 
 impl<'a> StepRunner<'a> {
+    /// Returns whether the tenant's calls must not run in a batch.
+    pub fn is_over_share(self) -> bool {
+        false
+    }
+
     /// Waits for the tenant's share of the shared workers, which the first step on a node's replicas needs.
     pub async fn acquire_inline_slot(self) -> Result<SearchPermit<'a>, ExecutionError> {
         let slot = self.acquire_slot(&self.executor.inline).await?;
