@@ -13,11 +13,11 @@ mod health;
 mod health_metrics;
 mod member;
 mod peers;
-mod search_batches;
-mod version_5_searches;
 mod removal_marker;
+mod search_batches;
 mod text_settings;
 mod upgrade;
+mod version_5_searches;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -14,7 +14,8 @@ use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::{COORDINATOR_SERVICE, REGISTRATION_SERVICE};
 use raftsearch_protocol::{
-    BatchCall, BatchEncoder, CallTimes, ForwardCall, LeaderAction, Refusal, Reply, ReplyPart, Request, Response, decode_message, encode_message,
+    BatchCall, BatchEncoder, CallTimes, ForwardCall, LeaderAction, Refusal, Reply, ReplyPart, Request, Response,
+    decode_message, encode_message,
 };
 use raftsearch_replica::{MAX_INLINE_RESPONSE_BYTES, Origin, ReplyRoute, Service};
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Runtime};
@@ -47,7 +48,9 @@ impl Cluster for Peers {
         }
         if matches!(request, Request::ForwardAtVersion(..)) {
             let call = transport.call_with_lease(node, lane, COORDINATOR_SERVICE, &payload, CallTimes::new(deadline));
-            return Box::pin(async move { decode_response(&service.runtime, call.await.map_err(convert_error)?.0).await });
+            return Box::pin(
+                async move { decode_response(&service.runtime, call.await.map_err(convert_error)?.0).await },
+            );
         }
         let call = transport.call(node, lane, COORDINATOR_SERVICE, &payload, deadline);
         Box::pin(async move { decode_response(&service.runtime, call.await.map_err(convert_error)?).await })
@@ -210,7 +213,8 @@ fn register_coordinator_service(member: &Arc<Member>) {
         let Some(request) = decode_message(&call.payload) else {
             return tracing::warn!(peer = call.sender, "cannot decode a request");
         };
-        let (responder, route) = (call.responder, ReplyRoute { peer: call.sender, lane: select_lane(&request), deadline });
+        let (responder, route) =
+            (call.responder, ReplyRoute { peer: call.sender, lane: select_lane(&request), deadline });
         let request = match request {
             // Votes cost less than a task would.
             Request::Probe(probe) => return service.send_response(responder, route, service.answer_probe(&probe)),

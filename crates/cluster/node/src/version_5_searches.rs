@@ -27,7 +27,8 @@ pub(crate) fn send_calls(
             CallRequest::Confirm(call) => Request::Confirm(call),
         };
         let (transport, payload) = (service.multiraft.get_transport(), encode_message(&request));
-        let call = transport.call_with_lease(node, Lane::Request, COORDINATOR_SERVICE, &payload, CallTimes::new(deadline));
+        let call =
+            transport.call_with_lease(node, Lane::Request, COORDINATOR_SERVICE, &payload, CallTimes::new(deadline));
         let runtime = service.runtime.clone();
         async move {
             let receive_answer = async {

@@ -224,7 +224,10 @@ impl PartEncoder {
         });
         let queue_delay_us = convert_to_micros(queue_delay);
         let mut payload = Vec::with_capacity(self.reply_bytes.len() + 512);
-        append_item(&mut payload, &PartHeader { queue_delay_us, reply_count: self.reply_count, views: views.collect() });
+        append_item(
+            &mut payload,
+            &PartHeader { queue_delay_us, reply_count: self.reply_count, views: views.collect() },
+        );
         payload.extend_from_slice(&self.reply_bytes);
         payload
     }
@@ -246,7 +249,9 @@ pub fn decode_part(mut payload: &[u8], lease: Option<Resource>) -> Option<ReplyP
     for _ in 0..reply_count {
         let ReplyHeader { call_index, queue_us, run_us, kind } = take_item(&mut payload)?;
         let result = match kind {
-            ReplyKind::Search(index) => Ok(Answer::Search(views.get(index as usize)?.clone(), take_item(&mut payload)?)),
+            ReplyKind::Search(index) => {
+                Ok(Answer::Search(views.get(index as usize)?.clone(), take_item(&mut payload)?))
+            }
             ReplyKind::Confirm => Ok(Answer::Confirm(take_item(&mut payload)?)),
             ReplyKind::Failure(failure) => Err(failure),
         };

@@ -126,7 +126,9 @@ impl Batch {
             let context = self.create_context(deadline);
             match self.service.try_confirm_hits(&call, context) {
                 Some(reply) => self.add_reply(index, reply, true),
-                None => self.leave_batch(index, move |service| async move { service.confirm_hits(call, context).await }),
+                None => {
+                    self.leave_batch(index, move |service| async move { service.confirm_hits(call, context).await })
+                }
             }
         }
     }

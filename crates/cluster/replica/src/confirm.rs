@@ -9,7 +9,9 @@ use raftsearch_context::{LocalReplica, LocalReplicas};
 use raftsearch_index::{Candidates, HitLocation, RowAddress, View, prefetch_hits};
 use raftsearch_model::{Document, DocumentKey, LogIndex, ShardId, get_epoch};
 use raftsearch_multiraft::TailSummary;
-use raftsearch_protocol::{Answer, Check, ConfirmCall, ConfirmReply, EarlyVote, Failure, Reply, SearchedViews, ShardWrites, Vote};
+use raftsearch_protocol::{
+    Answer, Check, ConfirmCall, ConfirmReply, EarlyVote, Failure, Reply, SearchedViews, ShardWrites, Vote,
+};
 use raftsearch_runtime::{Interruption, should_stop};
 use raftsearch_shard::may_write_key;
 use smallvec::SmallVec;
@@ -90,7 +92,8 @@ impl Service {
     fn confirm_inline(&self, call: &ConfirmCall, context: CallContext) -> Result<Reply, Interruption> {
         let confirm = || build_answer(&*self.get_replicas(call.collection)?, &self.pins, call);
         let start = self.runtime.now();
-        let result = self.executor.create_runner(call.collection, &call.tenant, context.deadline).try_inline(confirm)?;
+        let result =
+            self.executor.create_runner(call.collection, &call.tenant, context.deadline).try_inline(confirm)?;
         Ok(self.create_reply(result, context, self.runtime.now() - start))
     }
 

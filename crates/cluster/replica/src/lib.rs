@@ -36,8 +36,8 @@ use raftsearch_runtime::{HashMap, Instant, MemoryUse, Runtime};
 use raftsearch_shard::Stamper;
 
 pub use self::background::{remove_redundant_quarantines, run_maintenance};
-pub use self::copy_pacing::CopyPacing;
 use self::batch::MeanRunTime;
+pub use self::copy_pacing::CopyPacing;
 use self::deleted_parents::DeletedParents;
 use self::export::ExportTable;
 use self::pins::PinTable;

@@ -10,8 +10,8 @@ use raftsearch_context::LocalReplicas;
 use raftsearch_index::{Candidates, IndexError, Query, SearchPlan};
 use raftsearch_model::{FormatVersion, Position};
 use raftsearch_protocol::{
-    Answer, BatchCall, CallDurations, CallRequest, Failure, MinimumIndex, Omission, Pin, PinnedViews, Reply, SearchCall,
-    SearchedViews,
+    Answer, BatchCall, CallDurations, CallRequest, Failure, MinimumIndex, Omission, Pin, PinnedViews, Reply,
+    SearchCall, SearchedViews,
 };
 use raftsearch_runtime::{Instant, Interruption, should_stop};
 use tokio::sync::oneshot;
@@ -93,7 +93,10 @@ impl Service {
         if matches!(result, Err(Failure::Overloaded)) && context.origin == Origin::Remote && now >= context.deadline {
             result = Err(Failure::Lost);
         }
-        Reply { result, durations: CallDurations { queue_time: (now - context.arrival).saturating_sub(run_time), run_time } }
+        Reply {
+            result,
+            durations: CallDurations { queue_time: (now - context.arrival).saturating_sub(run_time), run_time },
+        }
     }
 
     /// Searches on the calling thread, which has a scheduler slot at `now`, unless `call` has to wait for anything.
@@ -182,10 +185,11 @@ impl Service {
         context: CallContext,
         start: Instant,
     ) -> Progress {
-        let result = self.executor.create_runner(call.collection, &call.query.tenant, context.deadline).try_inline(|| {
-            let _timer = start_search_timer(&self.runtime, replicas, &call.shards, JobLength::Short);
-            run_search(replicas, &views, call, MAX_INLINE_COST).transpose()
-        });
+        let result =
+            self.executor.create_runner(call.collection, &call.query.tenant, context.deadline).try_inline(|| {
+                let _timer = start_search_timer(&self.runtime, replicas, &call.shards, JobLength::Short);
+                run_search(replicas, &views, call, MAX_INLINE_COST).transpose()
+            });
         let run_time = self.runtime.now() - start;
         let kind = match result {
             Ok(Some(candidates)) => {
@@ -214,7 +218,8 @@ impl Service {
         let inputs = (self.runtime.clone(), replicas.clone(), views.clone(), call.clone());
         let search = runner.offload(kind, Some(0), move || {
             let (runtime, replicas, views, call) = inputs;
-            let (start, _timer) = (runtime.now(), start_search_timer(&runtime, &replicas, &call.shards, JobLength::Long));
+            let (start, _timer) =
+                (runtime.now(), start_search_timer(&runtime, &replicas, &call.shards, JobLength::Long));
             (run_search(&replicas, &views, &call, u64::MAX).transpose(), runtime.now() - start)
         });
         let (candidates, offloaded_time) = tokio::select! {

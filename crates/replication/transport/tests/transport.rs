@@ -163,6 +163,34 @@ fn responses_of_a_batch_share_a_frame_but_do_not_wait_for_a_slow_one() {
 }
 
 #[test]
+fn parts_of_a_response_arrive_until_the_callee_drops_the_call_and_its_lease_outlasts_them() {
+    use futures::StreamExt;
+
+    let cluster = Cluster::new(1, 2);
+    cluster.simulation.block_on(async {
+        let [caller, callee] = cluster.start_pair().await;
+        let deadline = caller.runtime.now() + 60 * SECOND;
+        let mut parts = caller.transport.call_in_parts(1, Lane::Request, HOLD, b"", deadline).unwrap();
+        let (lease, resource) = (parts.acquire_lease(), Arc::new(()));
+        callee.runtime.sleep(SECOND / 100).await;
+        let responder = callee.held.lock().pop().unwrap().responder;
+        responder.bind_to_lease(resource.clone(), callee.runtime.now());
+        for part in ["first", "second"] {
+            responder.send_part(part.as_bytes());
+            assert_eq!(parts.next().await.unwrap(), part);
+        }
+        drop(responder);
+        assert_eq!(parts.next().await, None);
+        drop(parts);
+        callee.runtime.sleep(SECOND).await;
+        assert_eq!(Arc::strong_count(&resource), 2);
+        drop(lease);
+        callee.runtime.sleep(SECOND / 100).await;
+        assert_eq!(Arc::strong_count(&resource), 1);
+    });
+}
+
+#[test]
 fn a_lease_holds_the_callees_resource_and_its_release_needs_no_frame() {
     const LEASE: ServiceId = 4;
     let cluster = Cluster::new(1, 2);

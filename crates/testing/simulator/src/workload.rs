@@ -359,10 +359,15 @@ impl<'a> Workload<'a> {
                 self.read_changes(member, limit, timeout).await.and_then(Result::err)
             }
             _ => {
-                let mut request = self.create_search();
-                request.timeout = self.choose_timeout(self.search_timeout);
-                request.allow_partial &= !self.expects_availability;
-                self.read_pages(member, request).await
+                // Searches that begin together share their batches.
+                let search_count = if kind < 66 { 4 } else { 1 };
+                let searches = (0..search_count).map(|_| {
+                    let mut request = self.create_search();
+                    request.timeout = self.choose_timeout(self.search_timeout);
+                    request.allow_partial &= !self.expects_availability;
+                    self.read_pages(member, request)
+                });
+                return futures::future::join_all(searches).await.into_iter().flatten().collect();
             }
         };
         Vec::from_iter(error)

@@ -70,6 +70,15 @@ impl Workload {
                     self.send_write(url, keys, true, timeout, &mut generator).await;
                 }
                 45..60 => drop(self.recorder.get(url, &key, timeout).await),
+                // Searches that begin together share their batches.
+                60..64 => {
+                    let searches = [0, 1, 0, MAX_TOKEN_COUNT].map(|token_count| {
+                        let tokens = self.knowledge.lock().tokens.iter().take(token_count).copied().collect();
+                        let search = generator.sample_search(key.tenant.clone());
+                        self.recorder.search(url, SearchRequest { tokens, timeout, ..search })
+                    });
+                    futures::future::join_all(searches).await;
+                }
                 _ => {
                     let token_count = generator.choose(&[0, 0, 1, MAX_TOKEN_COUNT]);
                     let tokens = self.knowledge.lock().tokens.iter().take(token_count).copied().collect();

@@ -38,10 +38,9 @@ struct State {
     step: u32,
     events: VecDeque<Event>,
     progress: StepProgress,
+    /// The calls without a reply that are not hedged.
     awaited_count: usize,
-    /// Whether the step has sent calls before. It needs all replies to its first ones, but may need only one to later ones.
-    has_sent_calls: bool,
-    wakes_for_each_event: bool,
+    wakes_for_each_reply: bool,
     waker: Option<Waker>,
     /// The round that waits for the search's next calls, from its wake until the end of its next poll.
     held_round: Option<HeldRound>,
@@ -55,8 +54,7 @@ impl Mailbox {
     /// Starts a step whose calls leave at `start`, and returns its number.
     pub fn begin_step(&self, start: Instant) -> u32 {
         let mut state = self.0.lock();
-        (state.progress, state.awaited_count) = (StepProgress::new(start), 0);
-        (state.has_sent_calls, state.wakes_for_each_event) = (false, false);
+        (state.progress, state.awaited_count, state.wakes_for_each_reply) = (StepProgress::new(start), 0, false);
         state.step
     }
 
@@ -65,6 +63,11 @@ impl Mailbox {
         state.step += 1;
         let _unread = (std::mem::take(&mut state.events), state.waker.take());
         drop(state);
+    }
+
+    /// States that the step may end without the replies to some of its calls.
+    pub fn wake_for_each_reply(&self) {
+        self.0.lock().wakes_for_each_reply = true;
     }
 
     /// Applies `update` to the progress of the current step.
@@ -77,7 +80,6 @@ impl Mailbox {
         let mut state = self.0.lock();
         state.awaited_count += calls.len();
         calls.iter().for_each(|call| state.progress.record_call(call.caller.weight));
-        state.wakes_for_each_event |= std::mem::replace(&mut state.has_sent_calls, true);
         state.held_round.take()
     }
 
@@ -97,7 +99,14 @@ impl Mailbox {
     }
 
     /// Adds the reply to the call of `caller`. Returns whether the search should be woken.
-    pub(super) fn add_reply(&self, caller: &Caller, reply: Reply, sent_at: Instant, received_at: Instant) -> bool {
+    pub(super) fn add_reply(
+        &self,
+        caller: &Caller,
+        is_hedged: bool,
+        reply: Reply,
+        sent_at: Instant,
+        received_at: Instant,
+    ) -> bool {
         let byte_count = reply.estimate_byte_count();
         let is_usual = match &reply.result {
             Ok(Answer::Search(views, _)) => views.omissions.is_empty(),
@@ -111,8 +120,9 @@ impl Mailbox {
         let capacity = state.awaited_count;
         state.events.reserve(capacity);
         state.events.push_back(Event::Replied { call_index, reply, byte_count, sent_at, received_at, is_median });
-        state.awaited_count -= 1;
-        state.awaited_count == 0 || state.wakes_for_each_event || !is_usual || byte_count > MAX_UNRESERVED_REPLY_BYTES
+        state.awaited_count -= usize::from(!is_hedged);
+        state.wakes_for_each_reply |= is_hedged;
+        state.awaited_count == 0 || state.wakes_for_each_reply || !is_usual || byte_count > MAX_UNRESERVED_REPLY_BYTES
     }
 
     /// Adds an [`Event::Hedged`]. Returns whether the search should be woken.
@@ -121,7 +131,7 @@ impl Mailbox {
         let is_current = state.step == caller.step;
         if is_current {
             state.events.push_back(Event::Hedged(caller.call_index));
-            state.wakes_for_each_event = true;
+            state.awaited_count -= 1;
         }
         is_current
     }

@@ -98,12 +98,12 @@ impl SentRound<'_> {
         let (batch, now) = (&mut self.batches[batch_index], runtime.now());
         let (mut allowance, mut share) = (None, 0.0);
         for (index, reply) in part.replies {
-            let Some(AwaitedCall { caller, .. }) = batch.calls[index].take() else { continue };
+            let Some(AwaitedCall { caller, late_at }) = batch.calls[index].take() else { continue };
             if !matches!(reply.result, Err(Failure::Lost)) {
                 allowance = Some(caller.allowance.min(allowance.unwrap_or(Duration::MAX)));
                 share += caller.share;
             }
-            if caller.mailbox.add_reply(&caller, reply, self.sent_at, now) {
+            if caller.mailbox.add_reply(&caller, late_at.is_none(), reply, self.sent_at, now) {
                 self.ready_searches.push(caller.mailbox);
             }
         }

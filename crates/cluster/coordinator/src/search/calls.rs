@@ -164,7 +164,13 @@ impl<'a, T> HedgedCalls<'a, T> {
         self.coordinator.health.record_request(node, now);
         self.mailbox.update_progress(|progress| progress.record_call(weight));
         self.polled_calls.push(Box::pin(async move { (index, reply.await) }));
-        self.push_call(node, CallState::Polled(now.max(self.send_time.unwrap_or(now)) + hedge_delay), work, weight, now);
+        self.push_call(
+            node,
+            CallState::Polled(now.max(self.send_time.unwrap_or(now)) + hedge_delay),
+            work,
+            weight,
+            now,
+        );
     }
 
     fn push_call(&mut self, node: NodeId, state: CallState, work: T, weight: f32, sent_at: Instant) {
@@ -199,7 +205,14 @@ impl<'a, T> HedgedCalls<'a, T> {
                 self.has_new_hedges = true;
                 None
             }
-            Event::Replied { call_index, reply: Reply { result, durations }, byte_count, sent_at, received_at, is_median } => {
+            Event::Replied {
+                call_index,
+                reply: Reply { result, durations },
+                byte_count,
+                sent_at,
+                received_at,
+                is_median,
+            } => {
                 let call = &mut self.sent[call_index];
                 (call.state, call.durations, call.sent_at) = (CallState::Finished, durations, sent_at);
                 call.answered_at = result.is_ok().then_some(received_at);
@@ -262,6 +275,7 @@ impl<'a, T> HedgedCalls<'a, T> {
                 continue;
             }
             call.state = CallState::Hedged;
+            self.mailbox.wake_for_each_reply();
             rounds.hedges.increment(1);
             *self.prepaid_call_count.get_or_insert(0) += 1;
             self.has_new_hedges = true;

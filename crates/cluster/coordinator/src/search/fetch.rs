@@ -262,6 +262,8 @@ impl Fetching<'_, '_> {
                     None => self.contents.lost_parts.push(hits.part_index),
                 }
             }
+            // One of the further calls may be enough.
+            self.search.mailbox.wake_for_each_reply();
             if needs_voters {
                 replicas.iter().for_each(|&node| self.request_vote(shard_index, node));
             }

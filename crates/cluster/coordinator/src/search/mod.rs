@@ -283,7 +283,12 @@ fn collect_minimum_indexes(
 
 impl Search<'_> {
     async fn build_response(&mut self) -> Result<SearchResponse> {
-        let response = self.mailbox.clone().run_search(self.find_hits()).await.map_err(|error| self.attribute_to_overload(error))?;
+        let response = self
+            .mailbox
+            .clone()
+            .run_search(self.find_hits())
+            .await
+            .map_err(|error| self.attribute_to_overload(error))?;
         Ok(self.describe_coverage(response))
     }
 

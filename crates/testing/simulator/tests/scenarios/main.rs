@@ -38,6 +38,7 @@ mod reindex_faults;
 mod restore;
 mod restore_end;
 mod rollback;
+mod search_batches;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
