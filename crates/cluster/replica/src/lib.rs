@@ -40,6 +40,7 @@ use self::batch::MeanRunTime;
 pub use self::copy_pacing::CopyPacing;
 use self::deleted_parents::DeletedParents;
 use self::export::ExportTable;
+use self::metering::SearchMeter;
 use self::pins::PinTable;
 pub use self::replies::{MAX_INLINE_RESPONSE_BYTES, ReplyRoute};
 use crate::replies::ReplyLocks;
@@ -75,6 +76,7 @@ pub struct Service {
     /// How many search calls have arrived.
     pub search_call_count: AtomicU64,
     mean_run_time: MeanRunTime,
+    search_meter: SearchMeter,
     core_count: usize,
     write_quotas: WriteQuotas,
     /// The limits that reindexes put on bulk writes.
@@ -135,6 +137,7 @@ impl Service {
             start_time: runtime.now(),
             search_call_count: AtomicU64::new(0),
             mean_run_time: MeanRunTime::default(),
+            search_meter: SearchMeter::default(),
             core_count: runtime.tasks.get_parallelism(),
             member: OnceLock::new(),
             peer_state: ArcSwapOption::empty(),
@@ -175,8 +178,7 @@ impl Service {
                 Box::pin(self.describe_replicas(collection, Some(shards), false)).await
             }
             Request::ListSplits { collection, min_shard } => Ok(self.list_splits(collection, min_shard)),
-            // Searches and confirmations are passed to `answer_call`.
-            Request::Search(_) | Request::Confirm(_) => Ok(Response::Overloaded),
+            Request::Search(_) | Request::Confirm(_) => unreachable!("the calls of searches go to `answer_call`"),
             // The coordinator answers these, except the forwarded searches of cluster version 3, which their sender then runs.
             Request::Forward(_)
             | Request::ForwardAfter(..)

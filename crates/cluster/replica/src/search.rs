@@ -17,7 +17,7 @@ use raftsearch_runtime::{Instant, Interruption, should_stop};
 use tokio::sync::oneshot;
 
 use super::confirm::cast_early_votes;
-use super::metering::{JobLength, start_search_timer};
+use super::metering::start_search_timer;
 use super::pins::PinEntry;
 use super::views::{SharedViews, TakenViews, take_views};
 use super::{Origin, Service, convert_execution_error};
@@ -187,7 +187,8 @@ impl Service {
     ) -> Progress {
         let result =
             self.executor.create_runner(call.collection, &call.query.tenant, context.deadline).try_inline(|| {
-                let _timer = start_search_timer(&self.runtime, replicas, &call.shards, JobLength::Short);
+                let _timer =
+                    start_search_timer(&self.runtime, replicas, &call.shards, self.search_meter.sample_search(start));
                 run_search(replicas, &views, call, MAX_INLINE_COST).transpose()
             });
         let run_time = self.runtime.now() - start;
@@ -218,8 +219,7 @@ impl Service {
         let inputs = (self.runtime.clone(), replicas.clone(), views.clone(), call.clone());
         let search = runner.offload(kind, Some(0), move || {
             let (runtime, replicas, views, call) = inputs;
-            let (start, _timer) =
-                (runtime.now(), start_search_timer(&runtime, &replicas, &call.shards, JobLength::Long));
+            let (start, _timer) = (runtime.now(), start_search_timer(&runtime, &replicas, &call.shards, 1));
             (run_search(&replicas, &views, &call, u64::MAX).transpose(), runtime.now() - start)
         });
         let (candidates, offloaded_time) = tokio::select! {

@@ -8,7 +8,7 @@ use raftsearch_index::{
     Statistics, VectorQuery,
 };
 use raftsearch_model::FormatVersion;
-use raftsearch_protocol::Pin;
+use raftsearch_protocol::{Pin, SearchedViews};
 
 use super::{Merge, Part, merge_parts};
 
@@ -57,9 +57,12 @@ fn search_node(node: usize, documents: &[Document], query: &Query) -> Part {
     Part {
         node: node as u64,
         shards: Arc::default(),
-        positions: Vec::new(),
-        votes: Vec::new(),
-        pin: Pin { expiry: 0, id: 0, lease: None },
+        views: Arc::new(SearchedViews {
+            omissions: Vec::new(),
+            positions: Vec::new(),
+            votes: Vec::new(),
+            pin: Pin { expiry: 0, id: 0, lease: None },
+        }),
         query: Arc::new(query.clone()),
         candidates: Candidates { statistics, keyword, ..Candidates::default() },
     }
