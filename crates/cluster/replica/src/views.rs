@@ -40,10 +40,12 @@ impl TakenViews {
     }
 }
 
+/// The `collection` and the `is_validated` of a call.
+type SharingKey = (u64, bool);
+
 /// The views that the calls of one batch share. They omit no shard.
 pub(crate) struct SharedViews {
-    /// Each with the collection and the `is_validated` of its calls.
-    entries: Mutex<Vec<((u64, bool), Arc<TakenViews>)>>,
+    entries: Mutex<Vec<(SharingKey, Arc<TakenViews>)>>,
     deadline: Instant,
 }
 
