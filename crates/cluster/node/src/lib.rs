@@ -14,8 +14,10 @@ mod health_metrics;
 mod member;
 mod peers;
 mod removal_marker;
+mod search_batches;
 mod text_settings;
 mod upgrade;
+mod version_5_searches;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
