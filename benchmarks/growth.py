@@ -6,7 +6,7 @@ Usage: RAFTSEARCH_BINARY=target/release/raftsearch python3 growth.py
 It loads the tickets, restarts the node, and prints the report of `raftsearch bench` and the cost of a search. A thread
 keeps the node's segments out of the kernel's page cache. The warm-up has each tenant's first searches.
 
-It needs Linux, 4 cores, and 8 GB in a TMPDIR that is on a disk.
+The node gets 4 cores, and the driver any others. It needs Linux, and 8 GB in a TMPDIR that is on a disk.
 """
 
 import argparse
@@ -37,10 +37,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--port", type=int, default=28100, help="the HTTP port; the peer port is 500 higher")
     parser.add_argument("--directory", type=Path, help="keeps the data there, and loads it only if it is missing")
     parser.add_argument("--node-binary", help="another version of the node")
+    parser.add_argument("--idle-timeout", type=int, default=60, help="seconds to wait for a started node's work")
     options = parser.parse_args()
     options.bench_binary = os.environ.get("RAFTSEARCH_BINARY") or parser.error("set RAFTSEARCH_BINARY")
     options.binary = options.node_binary or options.bench_binary
-    cpus = sorted(os.sched_getaffinity(0))[:5]
+    cpus = sorted(os.sched_getaffinity(0))
     options.node_cpus, options.driver_cpus, options.eviction_interval = cpus[:4], cpus[4:] or cpus, 0.1
     return options
 
@@ -52,7 +53,7 @@ def run_bench(options: argparse.Namespace, directory: Path, arguments: list[Any]
     command += ["--documents", options.documents, "--dimensions", options.dimensions, "--shards=4"]
     command += ["--json", report, "--history", directory / "history"]
     command += [f"--metrics=raftsearch_{name}" for name in METRICS]
-    subprocess.run(confine_command(options.driver_cpus + options.node_cpus, command + arguments), check=True)
+    subprocess.run(confine_command(options.driver_cpus, command + arguments), check=True)
     return list(json.loads(report.read_text())["phases"])
 
 
@@ -63,6 +64,8 @@ def describe_segments(directory: Path) -> str:
 
 def load_tickets(options: argparse.Namespace, directory: Path) -> None:
     memory_mib = options.load_memory_mib or options.memory_mib
+    if options.load_memory_mib:
+        options = argparse.Namespace(**vars(options) | {"node_cpus": options.node_cpus + options.driver_cpus})
     with run_node(options, directory, memory_mib):
         run_bench(
             options, directory, ["--phases=load", "--batch-size=400", "--load-concurrency=4", "--settle-timeout=600"]
