@@ -2,13 +2,15 @@
 # Runs one machine's part of a benchmark on separate machines. Call it on each machine, with ssh or any other tool.
 #
 #   distributed.sh node   INDEX HOSTS DIRECTORY [node options]
+#   distributed.sh monitor INDEX HOSTS DIRECTORY OUTPUT_DIRECTORY
 #   distributed.sh load   INDEX/COUNT HOSTS DIRECTORY [bench options]
 #   distributed.sh drive  INDEX/COUNT HOSTS DIRECTORY [bench options]
 #   distributed.sh faults INDEX HOSTS DIRECTORY START PERIOD [node options]
 #
 # HOSTS is the comma-separated list of all nodes' hosts, and INDEX counts from 0. `node` runs the node of host INDEX in
 # the foreground, without credentials, so use a private network. `load` and `drive` run driver INDEX of COUNT, and
-# write DIRECTORY/load-INDEX.json or DIRECTORY/drive-INDEX.json for `raftsearch bench merge`.
+# write DIRECTORY/load-INDEX.json or DIRECTORY/drive-INDEX.json for `raftsearch bench merge`. `monitor` samples the node
+# of DIRECTORY into OUTPUT_DIRECTORY/monitor-INDEX.jsonl until it is interrupted. time_table.py reads all of these files.
 #
 # `faults` acts on the running node of host INDEX in periods of PERIOD seconds, from the Unix time START. In the second
 # period it kills and restarts the node, and in the third it pauses it. The fourth is left for a slow disk. In the fifth
@@ -92,11 +94,16 @@ run_faults() {
 
 case $role in
 node) run_node "$@" ;;
+monitor)
+    mkdir -p "$1"
+    exec python3 "$(dirname "$0")/monitor.py" $((index + 1)) "$directory.pid" "http://${hosts[index]}:$http_port/metrics" \
+        >>"$1/monitor-$index.jsonl"
+    ;;
 load) run_driver --phases load "$@" ;;
 drive) run_driver --phases mixed "$@" ;;
 faults) run_faults "$@" ;;
 *)
-    echo "the role is \"$role\", but must be node, load, drive or faults" >&2
+    echo "the role is \"$role\", but must be node, monitor, load, drive or faults" >&2
     exit 2
     ;;
 esac

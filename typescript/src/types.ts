@@ -8,6 +8,7 @@ export type Schemas = components["schemas"];
 export type Chunk = Schemas["Chunk"];
 export type Document = Schemas["Document"];
 export type Hit = Schemas["Hit"];
+export type SearchProfile = Schemas["SearchProfile"];
 export type SearchResponse = Schemas["SearchResponse"];
 export type WriteResult = Schemas["WriteResult"];
 

@@ -143,6 +143,7 @@ class SearchOptions(ScrollOptions, total=False):
     allow_partial: bool
     include_positions: bool
     include_chunks: int
+    profile: bool
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -266,6 +267,7 @@ class SearchResult:
     total_hits: int | None = None
     facets: dict[str, list[Json]] | None = None
     cursor: str | None = None
+    profile: Json | None = None
 
 
 @dataclass(frozen=True)

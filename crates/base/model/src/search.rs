@@ -107,6 +107,9 @@ pub struct SearchRequest {
     pub group_by: Option<String>,
     /// A second tenant, whose documents are searched as if they belonged to `tenant`.
     pub shared_tenant: Option<String>,
+    /// Whether the response has a profile. No peer message has it.
+    #[serde(skip)]
+    pub profile: bool,
 }
 
 impl Default for SearchRequest {
@@ -145,6 +148,7 @@ impl Default for SearchRequest {
             boosts: Vec::new(),
             group_by: None,
             shared_tenant: None,
+            profile: false,
         }
     }
 }
@@ -248,4 +252,7 @@ pub struct SearchResponse {
     /// The shards with tokens of several leaderships that the search has ignored. No peer message has them.
     #[serde(skip)]
     pub unchecked_shards: Vec<ShardId>,
+    /// On request, where the search has spent its time. No peer message has it.
+    #[serde(skip)]
+    pub profile: Option<Box<crate::SearchProfile>>,
 }

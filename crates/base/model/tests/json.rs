@@ -46,6 +46,7 @@ fn documents_round_trip() {
 #[test]
 fn searches_round_trip() {
     let request = SearchRequest {
+        profile: true,
         tenant: "acme".into(),
         include_chunks: raftsearch_model::IncludedChunks::Best(3),
         text: Some("refund \"now\"".into()),
@@ -106,6 +107,7 @@ fn searches_round_trip() {
 
     let document = Document { key: DocumentKey::new("acme", "1"), version: 9, content: create_content() };
     let response = SearchResponse {
+        profile: Some(Box::default()),
         hits: vec![Hit {
             document,
             score: 1.0 / 61.0,

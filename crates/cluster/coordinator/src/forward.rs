@@ -7,13 +7,15 @@ use std::pin::pin;
 use std::time::Duration;
 
 use metrics::{Counter, counter};
-use raftsearch_model::{Error, ErrorCode, IncludedChunks, NodeId, Result, SearchRequest, SearchResponse};
+use raftsearch_model::{
+    Error, ErrorCode, FormatVersion, IncludedChunks, NodeId, Result, SearchRequest, SearchResponse, SearchStage,
+};
 use raftsearch_runtime::{BoxFuture, Instant, WorkBudget};
 
 use crate::protocol::{ForwardCall, ForwardReply, Request, Response};
 use crate::quantile::Quantile;
 use crate::slots::TimeSlot;
-use crate::{CollectionRoutes, Coordinator, SlotMode};
+use crate::{CollectionRoutes, Coordinator, SlotMode, StageRecorder};
 
 /// A search with less time left could not afford to wait for a paused owner.
 const MIN_REMAINING_TIME: Duration = Duration::from_millis(200);
@@ -83,8 +85,13 @@ impl Coordinator {
         self.slots.advance_clock(call.clock, now);
         let batch = self.slots.schedule_search(TimeSlot(call.slot), now);
         let deadline = now + ((deadline - now) - compute_reply_time(deadline - now));
-        let result = self.coordinate_search(routes, &call.request, Some(batch), deadline).await;
-        ForwardReply { clock: self.slots.read_clock(self.runtime.now()), result }
+        let search = async {
+            let result = self.coordinate_search(routes, &call.request, Some(batch), deadline).await;
+            let trace =
+                (self.get_cluster_version() >= FormatVersion::V6).then(|| StageRecorder::take_trace(&self.runtime));
+            ForwardReply { clock: self.slots.read_clock(self.runtime.now()), result, trace }
+        };
+        StageRecorder::run_search(SearchStage::Prepare, now, search).await
     }
 
     /// Returns the first slot from `now` on whose owner is responsive and not too busy, unless slots do not pay. When
@@ -129,6 +136,7 @@ impl Coordinator {
     ) -> Result<SearchResponse> {
         let (Forwarding { hedge_delay, forwarded_searches, hedges, .. }, now) = (&self.forwarding, self.runtime.now());
         forwarded_searches.increment(1);
+        StageRecorder::enter_stage(&self.runtime, SearchStage::Forward);
         let (collection, clock) = (routes.first_group, self.slots.read_clock(now));
         // The owner's metadata may be older, so it gets the weights, and synonyms come with their metadata index.
         let mut resolved = SearchRequest { use_synonyms: routes.find_synonyms(request).is_some(), ..request.clone() };
@@ -214,8 +222,9 @@ impl Coordinator {
         // An owner that has not learned of `version` would follow other rules.
         let request = Request::ForwardAtVersion(call, synonym_index.unwrap_or(0), version);
         let response = self.cluster.call(owner, request, deadline).await;
-        let Ok(Response::Forward(reply)) = response else { return None };
-        self.slots.advance_clock(reply.clock, self.runtime.now());
+        let (Ok(Response::Forward(mut reply)), now) = (response, self.runtime.now()) else { return None };
+        self.slots.advance_clock(reply.clock, now);
+        StageRecorder::record_forward(now, reply.trace.take().unwrap_or_default());
         let mut positions = reply.result.iter().flat_map(|response| response.positions.iter().flatten());
         positions.all(|&(shard, _)| (shard as usize) < routes.shard_map.get_id_limit()).then_some(reply.result)
     }

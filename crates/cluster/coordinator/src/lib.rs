@@ -31,6 +31,7 @@ mod search;
 mod shared_rounds;
 mod shares;
 mod slots;
+mod stages;
 mod status;
 mod synonyms;
 mod timer;
@@ -54,6 +55,7 @@ pub use purge::PurgeProgress;
 pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use routes::{CollectionRoutes, Placement};
 pub use slots::SlotMode;
+pub use stages::StageRecorder;
 pub use write::{RequestKey, is_lookup_outdated};
 
 use crate::protocol::{BatchCall, BatchEncoder, Reply, ReplyPart, Request, Response};

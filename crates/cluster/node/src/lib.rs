@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use raftsearch_admission::Access;
 pub use raftsearch_analyzer::use_small_caches;
-pub use raftsearch_coordinator::SlotMode;
+pub use raftsearch_coordinator::{SlotMode, StageRecorder};
 pub use raftsearch_metadata::RequestId;
 use raftsearch_multiraft::{IdentityConfig, MultiRaft, MultiRaftConfig, Startup};
 use raftsearch_runtime::Runtime;

@@ -46,7 +46,7 @@ impl Cluster for Peers {
         {
             return Box::pin(std::future::ready(Err(CallError::NotSent)));
         }
-        if matches!(request, Request::ForwardAtVersion(..)) {
+        if is_cancellable(&request) {
             let call = transport.call_with_lease(node, lane, COORDINATOR_SERVICE, &payload, CallTimes::new(deadline));
             return Box::pin(
                 async move { decode_response(&service.runtime, call.await.map_err(convert_error)?.0).await },
@@ -153,6 +153,11 @@ fn select_lane(request: &Request) -> Lane {
     }
 }
 
+/// Returns whether the node stops working on `request` once its caller has gone.
+fn is_cancellable(request: &Request) -> bool {
+    matches!(request, Request::ForwardAtVersion(..) | Request::Describe { with_digest: true, .. })
+}
+
 fn convert_error(error: raftsearch_transport::CallError) -> CallError {
     match error {
         raftsearch_transport::CallError::NotSent(_) => CallError::NotSent,
@@ -212,8 +217,8 @@ fn register_coordinator_service(member: &Arc<Member>) {
             Request::Confirm(call) => return version_5_searches::answer_confirmation(service, call, responder, route),
             request => request,
         };
-        let is_search = matches!(request, Request::ForwardAtVersion(..));
-        let cancellation = OptionFuture::from(is_search.then(|| responder.watch_lease(service.runtime.now())));
+        let cancellation =
+            OptionFuture::from(is_cancellable(&request).then(|| responder.watch_lease(service.runtime.now())));
         let is_write = get_proposal(&request).is_some();
         member.clone().runtime.spawn(async move {
             let handle_request = async {

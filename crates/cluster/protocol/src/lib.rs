@@ -18,6 +18,7 @@ mod probe;
 pub mod recovery;
 pub mod services;
 pub mod splits;
+mod trace;
 mod upgrade;
 mod views;
 
@@ -30,6 +31,7 @@ pub use control::{decode_control, encode_control};
 pub use messages::*;
 pub use probe::{ProbeCall, ShardWrites};
 pub use raftsearch_transport::{AT_ONCE, CallTimes};
+pub use trace::{CallTrace, SearchTrace};
 pub use upgrade::{UpgradeCall, UpgradeReply};
 pub use views::ViewSet;
 

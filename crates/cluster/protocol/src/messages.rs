@@ -207,6 +207,9 @@ pub struct ForwardReply {
     pub clock: u64,
     /// The result of the search.
     pub result: raftsearch_model::Result<SearchResponse>,
+    /// The times of the search on the owner, from version 6 on.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::trace::deserialize_trace")]
+    pub trace: Option<crate::SearchTrace>,
 }
 
 /// The replicas that answered an earlier page of a search.

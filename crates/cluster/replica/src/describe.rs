@@ -1,12 +1,15 @@
 //! Reports the state of the local replicas of a collection.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use raftsearch_context::LocalReplica;
 use raftsearch_coordinator::protocol::{ReplicaReport, Response};
+use raftsearch_index::View;
 use raftsearch_model::{ShardId, get_epoch};
 use raftsearch_runtime::Pool;
+use tokio::sync::oneshot;
 
 use super::{DroppedError, Service};
 
@@ -62,13 +65,29 @@ impl Service {
         };
         if with_digest {
             let verified_files = view.list_named_files();
-            let digest = self.runtime.run_blocking(Pool::Background, move || view.compute_digest()).await;
-            report.digest =
-                digest.inspect_err(|error| replica.report_error(error)).ok().map(|hash| format!("{hash:032x}"));
+            let digest = self.compute_digest(view).await.inspect_err(|error| replica.report_error(error));
+            report.digest = digest.ok().flatten().map(|hash| format!("{hash:032x}"));
             self.multiraft.verify_checkpoint(&replica.handle, verified_files).await;
             report.is_ready &= !replica.handle.is_damaged();
         }
         Ok(Some(report))
+    }
+
+    /// Computes the digest of `view` in the time that searches leave. Dropping the future stops the computation.
+    async fn compute_digest(&self, view: Arc<View>) -> raftsearch_index::Result<Option<u128>> {
+        let permit = self.digest_permits.clone().acquire_owned().await;
+        let (tasks, (caller, _receiver)) = (self.runtime.tasks.clone(), oneshot::channel::<()>());
+        let compute = move || {
+            let _permit = permit;
+            let digest = view.compute_cancellable_digest(&|| {
+                tasks.pause_for_searches();
+                caller.is_closed()
+            });
+            let outcome = if matches!(digest, Ok(None)) { "cancelled" } else { "finished" };
+            metrics::counter!("raftsearch_digests_total", "outcome" => outcome).increment(1);
+            digest
+        };
+        self.runtime.run_blocking(Pool::Background, compute).await
     }
 
     /// Answers from the catalog and from the local parents, whose splits reach the catalog a moment later.

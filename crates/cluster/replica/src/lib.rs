@@ -34,6 +34,7 @@ use raftsearch_model::ShardId;
 use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_runtime::{HashMap, Instant, MemoryUse, Runtime};
 use raftsearch_shard::Stamper;
+use tokio::sync::Semaphore;
 
 pub use self::background::{remove_redundant_quarantines, run_maintenance};
 use self::batch::MeanRunTime;
@@ -66,6 +67,8 @@ pub struct Service {
     verdict_caches: Arc<VerdictCaches>,
     /// Limits the pages of exports that are read for peers.
     export_limiter: PageLimiter,
+    /// Limits the digests that are computed at once, so that builds keep half of their threads.
+    digest_permits: Arc<Semaphore>,
     deleted_parents: DeletedParents,
     reply_locks: ReplyLocks,
     stamper: Stamper,
@@ -128,6 +131,7 @@ impl Service {
             exports: ExportTable::default(),
             verdict_caches: Arc::new(VerdictCaches::new(&runtime)),
             export_limiter: PageLimiter::new(runtime.clone(), MemoryUse::Searches),
+            digest_permits: Arc::new(Semaphore::new(runtime.tasks.get_parallelism().div_ceil(2))),
             deleted_parents: DeletedParents::default(),
             reply_locks: ReplyLocks::default(),
             stamper: Stamper::new(&runtime),

@@ -153,6 +153,11 @@ impl Caller {
             !request.include_positions || self.get_tenants().is_none(),
             format_args!("`include_positions`"),
         )?;
+        // Run times grow with the documents that the key hides.
+        check_permission(
+            !request.profile || self.may_read_sizes(),
+            format_args!("`profile`, because it has a filter or hidden fields"),
+        )?;
         if let Some(grant) = self.get_grant() {
             grant.extension.hidden_fields.check_search(&request)?;
             request.hidden_fields = grant.extension.hidden_fields.clone();

@@ -92,7 +92,15 @@ pub async fn serve<T>(
     let bodies = BodyPool::new(node.get_runtime().clone());
     let suspension = SuspensionDetector::new(node.clone(), config.client_timeout);
     let refusals = RefusalPacer::new(node.get_runtime().clone());
-    let state = Arc::new(ServerState { config, node, recorder, bodies, refusals, suspension });
+    let state = Arc::new(ServerState {
+        config,
+        node,
+        recorder,
+        stage_metrics: crate::monitoring::StageMetrics::new(),
+        bodies,
+        refusals,
+        suspension,
+    });
     let server = Arc::new(HttpServer {
         router: create_router(state.clone()),
         connections: Semaphore::new(state.config.max_connections),
@@ -321,8 +329,8 @@ impl HttpServer {
     ) -> Result<Response, Infallible> {
         let start = Instant::now();
         connection.deadline.begin_request();
-        let (id, method, uri) =
-            (self.log.assign_id(request.headers()), request.method().clone(), request.uri().clone());
+        let (ids, method, uri) =
+            (self.log.assign_ids(request.headers()), request.method().clone(), request.uri().clone());
         if connection.is_encrypted {
             request.extensions_mut().insert(Encrypted);
         }
@@ -342,8 +350,8 @@ impl HttpServer {
         };
         let elapsed = start.elapsed();
         self.metrics.select_operation(&method, uri.path()).record(response.status(), elapsed);
-        self.log.record(&id, &method, &uri, &response, elapsed);
-        response.headers_mut().insert(REQUEST_ID, id);
+        self.log.record(&ids, &method, &uri, &response, elapsed);
+        response.headers_mut().insert(REQUEST_ID, ids.request_id);
         // A cache in a proxy would answer with replaced and deleted documents.
         response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
         if let Some(version) = self.state.node.get_cluster_version() {

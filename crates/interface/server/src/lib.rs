@@ -26,6 +26,7 @@ mod refusals;
 mod request_log;
 mod response;
 mod routes;
+mod slow_search;
 mod state;
 mod suspension;
 

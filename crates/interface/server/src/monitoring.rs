@@ -8,6 +8,7 @@ use metrics::{Counter, Histogram, counter, gauge, histogram};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use raftsearch_model::SearchStage;
 use raftsearch_runtime::system::{LogOutput, read_resident_bytes};
 use raftsearch_runtime::{MemoryBudget, MemoryUse, Pool, Runtime};
 
@@ -134,6 +135,22 @@ impl RequestMetrics {
             Some("documents") if method == Method::GET => &self.get,
             Some("documents") => &self.write,
             _ => &self.other,
+        }
+    }
+}
+
+/// The histogram of each stage of [`SearchStage::ALL`].
+pub(crate) struct StageMetrics([Histogram; SearchStage::ALL.len()]);
+
+impl StageMetrics {
+    pub fn new() -> Self {
+        Self(SearchStage::ALL.map(|stage| histogram!("raftsearch_search_stage_seconds", "stage" => stage.get_name())))
+    }
+
+    /// Records the stages that a search has entered. `durations` are those of all stages.
+    pub fn record_stages(&self, durations: &[Duration]) {
+        for (histogram, &duration) in self.0.iter().zip(durations).filter(|(_, duration)| !duration.is_zero()) {
+            histogram.record(duration);
         }
     }
 }

@@ -18,6 +18,7 @@ pub(crate) struct ServerState {
     pub config: ServerConfig,
     pub node: Node,
     pub recorder: MetricsRecorder,
+    pub stage_metrics: crate::monitoring::StageMetrics,
     pub bodies: BodyPool,
     pub refusals: RefusalPacer,
     pub suspension: SuspensionDetector,

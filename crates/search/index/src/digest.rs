@@ -29,11 +29,19 @@ impl View {
     /// The hash is a sum over documents, so it does not depend on which builds have finished. Damage of a
     /// segment is an error, never another hash.
     pub fn compute_digest(&self) -> Result<u128> {
+        self.compute_cancellable_digest(&|| false).map(|digest| digest.expect("the digest was not cancelled"))
+    }
+
+    /// Like [`View::compute_digest`], but returns `None` once `is_cancelled` has returned true, which it must then go on to do.
+    pub fn compute_cancellable_digest(&self, is_cancelled: &dyn Fn() -> bool) -> Result<Option<u128>> {
         let mut digest = 0u128;
         let mut buffer = Vec::new();
         for snapshot in &self.snapshots {
-            let posting_hashes = hash_postings(snapshot)?;
+            let posting_hashes = hash_postings(snapshot, is_cancelled)?;
             for (row, _) in (0..).zip(snapshot.list_live_flags()).filter(|&(_, is_live)| is_live) {
+                if is_cancelled() {
+                    return Ok(None);
+                }
                 let _scope = ReadScope::enter();
                 let document = snapshot.read_document(row, true)?;
                 let length = snapshot.read_id_and_length(row)?.1;
@@ -43,13 +51,15 @@ impl View {
                 digest = digest.wrapping_add(xxh3_128(&buffer));
             }
         }
-        self.scrub()?;
-        Ok(digest)
+        for file in self.iterate_files().take_while(|_| !is_cancelled()) {
+            file.verify_all_blocks()?;
+        }
+        Ok((!is_cancelled()).then_some(digest))
     }
 }
 
-/// Returns for each row the sum of the hashes of its postings.
-fn hash_postings(snapshot: &Snapshot) -> Result<Vec<u64>, Corruption> {
+/// Returns for each row the sum of the hashes of its postings. The sums are incomplete once `is_cancelled` returns true.
+fn hash_postings(snapshot: &Snapshot, is_cancelled: &dyn Fn() -> bool) -> Result<Vec<u64>, Corruption> {
     let mut sums = vec![0u64; snapshot.counts.rows as usize];
     let mut add_posting = |row: u32, term_hash: u64, frequency: u32| {
         if let Some(sum) = sums.get_mut(row as usize) {
@@ -69,7 +79,7 @@ fn hash_postings(snapshot: &Snapshot) -> Result<Vec<u64>, Corruption> {
             for index in 0..segment.get_partition_count() {
                 let _scope = ReadScope::enter();
                 let partition = segment.read_partition(index)?;
-                for entry in segment.get_dictionary(partition).iterate_entries()? {
+                for entry in segment.get_dictionary(partition).iterate_entries()?.take_while(|_| !is_cancelled()) {
                     let term_hash = segment.vocabulary.read_hash(entry.ordinal)?;
                     segment.read_list(partition, entry)?.visit_positions(
                         |_| true,

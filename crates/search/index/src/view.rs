@@ -154,7 +154,7 @@ impl View {
         Ok(self.iterate_files().try_for_each(BlockFile::check_reads)?)
     }
 
-    fn iterate_files(&self) -> impl Iterator<Item = &BlockFile> {
+    pub(crate) fn iterate_files(&self) -> impl Iterator<Item = &BlockFile> {
         self.snapshots.iter().filter_map(Snapshot::as_segment).map(|segment| &segment.blocks)
     }
 

@@ -77,6 +77,13 @@ pub(crate) struct RunOptions {
     /// The searches per phase that are compared with brute force.
     #[arg(long, default_value_t = 200)]
     pub samples: u64,
+    /// Do not compare the replicas' digests, which reads all of their data.
+    #[arg(long)]
+    pub skip_digests: bool,
+    /// Send one of this many searches with `profile`, to report their stages. 0 sends none, as does a cluster below
+    /// version 6.
+    #[arg(long, default_value_t = 50, value_name = "N")]
+    pub profile_interval: u64,
     /// The file in which a run records its writes for later runs on the same collection [default: in the data
     /// directory of a local cluster, otherwise in the temporary directory].
     #[arg(long, value_name = "FILE")]

@@ -11,6 +11,7 @@ use raftsearch_workload::{Corpus, TenantIndex, Write};
 
 use crate::arguments::{RunOptions, Share};
 use crate::http::Endpoints;
+use crate::profiling::ProfileSampler;
 use crate::reindexing::Generations;
 use crate::report::Checks;
 use crate::verification::Sample;
@@ -27,6 +28,7 @@ pub(crate) struct Driver {
     /// The collection's shard count, once the collection has been opened.
     pub generations: Generations,
     pub write_log: WriteLog,
+    pub profile_sampler: ProfileSampler,
     pub checks: Mutex<Checks>,
     pub samples: Mutex<Vec<Sample>>,
     pub next_search_index: AtomicU64,
@@ -68,6 +70,7 @@ impl Driver {
             collection_path: format!("/v1/collections/{}", options.collection.collection),
             generations: Generations::default(),
             write_log: WriteLog::new(options.corpus.documents),
+            profile_sampler: ProfileSampler::default(),
             checks: Mutex::default(),
             samples: Mutex::default(),
             next_search_index: AtomicU64::new(0),

@@ -20,6 +20,7 @@ mod impairment;
 mod load;
 mod monitor;
 mod phases;
+mod profiling;
 mod recorder;
 mod reindexing;
 mod report;

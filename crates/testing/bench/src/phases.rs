@@ -34,6 +34,7 @@ pub(crate) fn run_phases(options: RunOptions, cluster: Option<&mut ImpairedClust
     runtime.block_on(prepare_collection(&driver))?;
     let settings = runtime.block_on(driver.get_collection())?.settings;
     let first_version = runtime.block_on(driver.fetch_cluster_version());
+    driver.profile_sampler.start_sampling(driver.options.profile_interval, first_version);
     driver.generations.set_generation(0, Some(runtime.block_on(driver.fetch_shard_map(&settings))?));
     if let Some(start_at) = driver.options.traffic.start_at {
         thread::sleep(Duration::from_secs(start_at.into()).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?));

@@ -159,6 +159,10 @@ impl Recorder {
         self.phase.lock().searches_by_tenant_size.entry(size_class).or_default().record(latency);
     }
 
+    pub fn record_profile(&self, profile: &raftsearch_model::SearchProfile, size_class: u64) {
+        self.phase.lock().profiles.record_profile(profile, size_class);
+    }
+
     /// Records how late the driver itself starts the request that was due at `scheduled`.
     pub fn record_send_delay(&self, scheduled: Instant) {
         let delay = scheduled.elapsed();

@@ -146,6 +146,7 @@ impl Builder {
         });
         let positions = Some(vec![(0, position)]);
         let response = SearchResponse {
+            profile: None,
             hits: hits.collect(),
             total_shards: 1,
             unchecked_shards: Vec::new(),

@@ -135,6 +135,9 @@ pub struct SearchRequestJson<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifier")]
     shared_tenant: Option<String>,
+    /// Whether the response carries `profile`; by default false. An API key with `filter` or `hidden_fields` gets a 403.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    profile: Option<bool>,
 }
 
 /// A query string in which an unpaired surrogate escape, as left by cutting UTF-16 text, becomes U+FFFD.
@@ -207,6 +210,7 @@ pub fn encode_search_request(request: &SearchRequest) -> Vec<u8> {
         boosts: (!request.boosts.is_empty()).then(|| request.boosts.iter().map(BoostJson::new).collect()),
         group_by: request.group_by.clone(),
         shared_tenant: request.shared_tenant.clone(),
+        profile: omit_default(request.profile, false),
     })
 }
 
@@ -287,6 +291,7 @@ impl SearchRequestJson<'_> {
             boosts: self.boosts.map_or(Ok(Vec::new()), parse_boosts)?,
             group_by: self.group_by,
             shared_tenant: self.shared_tenant,
+            profile: self.profile.unwrap_or_default(),
         };
         request.consistency = self.consistency.unwrap_or(choose_default_consistency(&request, defaults.consistency));
         Ok(request)

@@ -19,7 +19,8 @@ use super::search_options::{FacetCountJson, FacetsJson, format_cursor, format_fa
 use super::text::{TextJson, TextSchema, append_string, append_text, load_into_cache};
 use super::vector::{VectorJson, VectorSchema};
 use crate::{
-    Content, Document, DocumentKey, EncodedVector, Highlights, Hit, Result, Scalar, SearchResponse, VectorEncoding,
+    Content, Document, DocumentKey, EncodedVector, Highlights, Hit, Result, Scalar, SearchProfile, SearchResponse,
+    VectorEncoding,
 };
 
 /// The usual size of the fields after the hits.
@@ -108,6 +109,8 @@ pub struct SearchResponseJson<'a> {
     facets: Option<FacetsJson>,
     /// If the search has neither a sort order nor `offset`, and its page is full: the `search_after` of the next page.
     cursor: Option<String>,
+    /// If the search has `profile`: where it has spent its time.
+    profile: Option<SearchProfile>,
 }
 
 /// Encodes the response to a search that took `elapsed`.
@@ -137,6 +140,7 @@ fn encode_envelope(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
         positions,
         cursor,
         unchecked_shards,
+        profile,
     } = response;
     let mut body = Vec::with_capacity(ENVELOPE_BYTES);
     let output = &mut body;
@@ -149,6 +153,7 @@ fn encode_envelope(response: &SearchResponse, elapsed: Duration) -> Vec<u8> {
     append_field(r#","total_hits":"#, *total_hits, output);
     append_field(r#","facets":"#, (!facets.is_empty()).then(|| format_facets(facets)), output);
     append_field(r#","cursor":"#, cursor.as_ref().map(format_cursor), output);
+    append_field(r#","profile":"#, profile.as_ref(), output);
     output.push(b'}');
     body
 }
@@ -194,6 +199,7 @@ pub fn decode_search_response(body: &[u8]) -> Result<SearchResponse> {
         total_shards: json.total_shards,
         unreachable_shards: json.unreachable_shards,
         unchecked_shards: json.unchecked_shards,
+        profile: json.profile.map(Box::new),
         total_hits: json.total_hits,
         cursor: json.cursor.as_deref().map(parse_cursor).transpose()?,
         facets: json.facets.map(parse_facets).unwrap_or_default(),

@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use raftsearch_admission::{Hedge, TenantLatency};
-use raftsearch_model::NodeId;
-use raftsearch_protocol::{Answer, BatchCall, CallDurations, CallRequest, Failure, Reply};
+use raftsearch_model::{NodeId, SearchStage};
+use raftsearch_protocol::{Answer, BatchCall, CallDurations, CallRequest, CallTrace, Failure, Reply};
 use raftsearch_runtime::{BoxFuture, Instant};
 use smallvec::SmallVec;
 
 use super::Search;
 use crate::rounds::{Caller, Event, Interest, Mailbox, OutgoingCall};
 use crate::timer::Timer;
-use crate::{CollectionRoutes, Coordinator};
+use crate::{CollectionRoutes, Coordinator, StageRecorder};
 
 /// The median latency of fewer calls says too little about a node's speed.
 const MIN_COMPARED_CALLS: usize = 6;
@@ -63,6 +63,13 @@ impl<T> Call<T> {
     pub fn get_latency(&self, now: Instant) -> Duration {
         self.answered_at.unwrap_or(now) - self.sent_at
     }
+
+    fn to_trace(&self, stage: SearchStage, now: Instant) -> CallTrace {
+        let CallDurations { queue_time, run_time } = self.durations;
+        let [queue_us, run_us, round_trip_us] =
+            [queue_time, run_time, self.get_latency(now)].map(|it| it.as_micros().try_into().unwrap_or(u32::MAX));
+        CallTrace { node: self.node, stage, is_answered: self.answered_at.is_some(), queue_us, run_us, round_trip_us }
+    }
 }
 
 /// Dropping it abandons the unanswered calls.
@@ -75,6 +82,7 @@ pub(super) struct HedgedCalls<'a, T> {
     mailbox: Arc<Mailbox>,
     step: u32,
     shard_count: u32,
+    start_time: Instant,
     /// When the round of the search's time slot leaves, if that was to come at the step's start.
     send_time: Option<Instant>,
     deadline: Instant,
@@ -92,6 +100,11 @@ pub(super) struct HedgedCalls<'a, T> {
 impl<T> Drop for HedgedCalls<'_, T> {
     fn drop(&mut self) {
         self.mailbox.end_step();
+        let now = self.coordinator.runtime.now();
+        let slot_wait = self.send_time.map_or(Duration::ZERO, |send_time| send_time.min(now) - self.start_time);
+        StageRecorder::record_step(now, slot_wait, |stage, calls| {
+            calls.extend(self.sent.iter().map(|call| call.to_trace(stage, now)));
+        });
     }
 }
 
@@ -106,6 +119,7 @@ impl<'a, T> HedgedCalls<'a, T> {
             mailbox: search.mailbox.clone(),
             step: search.mailbox.begin_step(send_time.unwrap_or(now)),
             shard_count: search.routes.settings.shards,
+            start_time: now,
             send_time,
             deadline: search.deadline,
             outgoing_calls: Vec::new(),

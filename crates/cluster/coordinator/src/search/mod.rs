@@ -33,7 +33,7 @@ use metrics::{Counter, counter};
 use raftsearch_index::{Candidates, Query};
 use raftsearch_model::{
     Consistency, EPOCH_SHIFT, Error, ErrorCode, FormatVersion, History, LeadershipId, LogIndex, NO_LEADERSHIP, NodeId,
-    Result, SearchRequest, SearchResponse, ShardId, get_epoch,
+    Result, SearchRequest, SearchResponse, SearchStage, ShardId, get_epoch,
 };
 use raftsearch_routing::Span;
 use raftsearch_runtime::{Instant, Pool};
@@ -51,7 +51,7 @@ use crate::probes::Probe;
 use crate::protocol::{Omission, SearchedViews};
 use crate::rounds::Mailbox;
 use crate::slots::{Batch, TimeSlot};
-use crate::{CollectionRoutes, Coordinator};
+use crate::{CollectionRoutes, Coordinator, StageRecorder};
 
 const MAX_INLINE_FREED_BYTES: usize = 1 << 20;
 const SILENT_NODE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -172,6 +172,7 @@ impl Coordinator {
         known_version: &mut FormatVersion,
         deadline: Instant,
     ) -> Result<SearchResponse> {
+        StageRecorder::enter_stage(&self.runtime, SearchStage::Prepare);
         let request = &*self.translate_search(routes, request, deadline).await?;
         let request = &*remove_sort_tag(request);
         let vector = match &request.similar_to {
@@ -294,6 +295,8 @@ impl Search<'_> {
 
     /// Returns the hits, the total and the facets, which all come from the final parts.
     async fn find_hits(&mut self) -> Result<SearchResponse> {
+        let runtime = &self.coordinator.runtime;
+        StageRecorder::enter_stage(runtime, SearchStage::ReadIndex);
         // A local search needs no leader, and its retries wait for a child that has no replica yet.
         if self.request.consistency != Consistency::Local {
             let wait =
@@ -309,12 +312,14 @@ impl Search<'_> {
         self.join_probes();
         let (mut inexact_parts, mut pager, mut batch_size) = (Vec::new(), Pager::default(), usize::MAX);
         loop {
+            StageRecorder::enter_stage(runtime, SearchStage::Gather);
             self.gather_parts(std::mem::take(&mut inexact_parts), None).await?;
             self.check_tokens_without_leadership()?;
             let Some(exact_matches) = self.find_exact_matches().await? else {
                 self.repeat_count += 1;
                 continue;
             };
+            StageRecorder::enter_stage(runtime, SearchStage::Merge);
             let window = self.queries.window;
             let evaluate = move |parts: &mut Vec<Part>, request: &SearchRequest| {
                 let mut pager = pager.clone();
@@ -332,6 +337,7 @@ impl Search<'_> {
                 }
                 Evaluation::Window(window) => inexact_parts = self.change_window(window),
                 Evaluation::Page(page, response) => {
+                    StageRecorder::enter_stage(runtime, SearchStage::Confirm);
                     if let Some(hits) = self.confirm_page(&page, &mut batch_size).await? {
                         self.check_coverage()?;
                         return Ok(SearchResponse { hits, ..response });

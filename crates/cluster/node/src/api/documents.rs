@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_context::CollectionEntry;
+use raftsearch_coordinator::StageRecorder;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
     CollectionId, Consistency, Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest,
-    SearchResponse, Token, WriteOptions, WriteResult, parse_write_name,
+    SearchResponse, SearchStage, Token, WriteOptions, WriteResult, parse_write_name,
 };
 use raftsearch_shard::WriteOrigin;
 
@@ -191,7 +192,10 @@ impl Node {
             entry.routes.settings.check_search(request)?;
             let weighted = entry.routes.settings.add_default_weights(request, member.catalog.get_cluster_version());
             let request = weighted.as_deref().unwrap_or(request);
-            let response = member.coordinator.search(&entry.routes, request, deadline).await?;
+            let result = member.coordinator.search(&entry.routes, request, deadline).await;
+            // A search that has failed may wait for newer metadata, and then repeat.
+            let response =
+                result.inspect_err(|_| StageRecorder::enter_stage(&member.runtime, SearchStage::Admission))?;
             Ok(SearchResponse {
                 unchecked_shards: entry.routes.get_translator().list_unchecked_shards(request),
                 ..response

@@ -43,7 +43,8 @@ fn messages_keep_their_bytes() {
         vec![DocumentChange::Deleted { key: document.key.clone(), version: 352 }, DocumentChange::Written(document)];
     let results = [Ok(Default::default()), Err(Error::new(ErrorCode::CursorExpired, "cause"))];
     let mut responses = create_responses();
-    responses.extend(results.map(|result| Response::Forward(Box::new(ForwardReply { clock: 353, result }))));
+    responses
+        .extend(results.map(|result| Response::Forward(Box::new(ForwardReply { clock: 353, result, trace: None }))));
     responses.extend(
         [FeedExpiry::Retention, FeedExpiry::Purge, FeedExpiry::Recovery]
             .map(|expiry| Response::Changes(Some(Err(expiry)))),

@@ -42,6 +42,7 @@ fn messages_keep_their_bytes() {
         hits: vec![hit],
         total_shards: 20,
         unchecked_shards: Vec::new(),
+        profile: None,
         unreachable_shards: vec![21],
         positions: Some(vec![(22, 373)]),
         total_hits: Some(374),
@@ -51,7 +52,7 @@ fn messages_keep_their_bytes() {
     let responses = [
         Response::DeletedVersions(Some((vec![version], 372))),
         Response::ChangesWithHistory(Some(Ok((changes, HistoryHash::new(0x01_0203), history)))),
-        Response::Forward(Box::new(ForwardReply { clock: 375, result })),
+        Response::Forward(Box::new(ForwardReply { clock: 375, result, trace: None })),
     ];
     let mut fixtures = Fixtures::parse(include_str!("../../fixtures/messages-3.hex"));
     for (index, request) in requests.iter().enumerate() {

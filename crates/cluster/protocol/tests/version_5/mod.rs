@@ -64,6 +64,15 @@ fn create_added_responses() -> Vec<Response> {
 }
 
 #[test]
+fn forward_reply_decodes_with_and_without_a_trace() {
+    for trace in [None, Some(SearchTrace::default())] {
+        let reply = ForwardReply { clock: 410, result: Ok(Default::default()), trace: trace.clone() };
+        let decoded = decode_message(&encode_message(&Response::Forward(Box::new(reply))));
+        assert!(matches!(decoded, Some(Response::Forward(reply)) if reply.trace == trace));
+    }
+}
+
+#[test]
 fn messages_keep_their_bytes() {
     let mut fixtures = Fixtures::parse(include_str!("../../fixtures/messages-5.hex"));
     for (index, request) in create_added_requests().iter().enumerate() {

@@ -1,14 +1,13 @@
 //! The search route.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::extract::{FromRequestParts, State};
 use axum::http::{Method, Request, Uri};
 use axum::response::{IntoResponse, Response};
 use raftsearch_model::json::{self, SearchRequestJson, SearchResponseJson};
-use raftsearch_model::{Action, Consistency, SearchRequest};
-use raftsearch_node::{Access, RequestProgress};
+use raftsearch_model::{Action, SearchRequest, SearchStage};
+use raftsearch_node::{Access, RequestProgress, StageRecorder};
 
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
@@ -16,6 +15,7 @@ use crate::body::{RequestBody, RequestStream, peek_timeout};
 use crate::extract::PathParameters;
 use crate::request_log::LogEntry;
 use crate::response::{ApiError, JsonBody};
+use crate::slow_search::{SearchShape, SlowSearch};
 use crate::state::{ServerState, SharedState};
 
 /// Runs a keyword, vector or hybrid search over all shards that can hold its tenants.
@@ -51,13 +51,22 @@ pub(crate) async fn serve_plain_search(
     run_search(state, caller, collection, RequestBody::receive(headers, body, state).await?).await
 }
 
-async fn run_search(
+fn run_search(
+    state: &ServerState,
+    caller: Caller,
+    collection: &str,
+    body: RequestBody,
+) -> impl Future<Output = Result<Response, ApiError>> {
+    let start = state.node.get_runtime().now();
+    StageRecorder::run_search(SearchStage::Parse, start, run_recorded_search(state, caller, collection, body))
+}
+
+async fn run_recorded_search(
     state: &ServerState,
     caller: Caller,
     collection: &str,
     mut body: RequestBody,
 ) -> Result<Response, ApiError> {
-    let start = Instant::now();
     caller.authorize_collection(&[Action::Search], collection)?;
     if let Some(tenant) = json::peek_search_tenant(body.get_bytes()) {
         caller.authorize_read(tenant)?;
@@ -70,44 +79,23 @@ async fn run_search(
     }
     let request = caller.restrict_search(body.parse(&state.bodies, json::decode_search_request).await?, &state.node)?;
     let (tenant, shape) = (request.tenant.clone(), SearchShape::new(&request));
-    let encoding = request.vector_encoding;
+    let (encoding, has_profile, runtime) = (request.vector_encoding, request.profile, state.node.get_runtime());
+    StageRecorder::enter_stage(runtime, SearchStage::Admission);
     let result = state.node.search(collection, request).await;
     caller.confirm_key(state).await?;
-    let elapsed = start.elapsed();
+    let trace = StageRecorder::take_trace(runtime);
+    state.stage_metrics.record_stages(&trace.durations);
+    let elapsed = trace.sum_durations();
     let mut response = match result {
-        Ok(response) => JsonBody::from(json::split_search_response(response, elapsed).with_vector_encoding(encoding))
-            .into_response(),
+        Ok(mut response) => {
+            response.profile = has_profile.then(|| Box::new(trace.to_profile()));
+            JsonBody::from(json::split_search_response(response, elapsed).with_vector_encoding(encoding))
+                .into_response()
+        }
         Err(error) => ApiError::from(error).into_response(),
     };
     if elapsed >= state.config.slow_search_threshold {
-        response.extensions_mut().insert(LogEntry::SlowSearch { tenant, description: format!("{shape:?}") });
+        response.extensions_mut().insert(LogEntry::SlowSearch(SlowSearch::new(tenant, &shape, &trace.to_profile())));
     }
     Ok(response)
-}
-
-/// What the log says about a slow search. It leaves out the text, which may be personal data.
-#[derive(Debug)]
-#[expect(dead_code, reason = "the fields are read through `Debug`")]
-struct SearchShape {
-    text_bytes: usize,
-    has_vector: bool,
-    has_filter: bool,
-    exact: bool,
-    page_end: usize,
-    token_count: usize,
-    consistency: Consistency,
-}
-
-impl SearchShape {
-    fn new(request: &SearchRequest) -> Self {
-        Self {
-            text_bytes: request.text.as_ref().map_or(0, String::len),
-            has_vector: request.vector.is_some(),
-            has_filter: request.filter.is_some(),
-            exact: request.exact,
-            page_end: request.get_page_end(),
-            token_count: request.tokens.len(),
-            consistency: request.consistency,
-        }
-    }
 }

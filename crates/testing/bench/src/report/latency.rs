@@ -21,6 +21,8 @@ pub(crate) struct Latency(Histogram<u64>);
 #[derive(Serialize, Deserialize)]
 struct LatencyJson {
     count: u64,
+    #[serde(default)]
+    mean_ms: f64,
     p50_ms: f64,
     p99_ms: f64,
     p999_ms: f64,
@@ -44,6 +46,10 @@ impl Latency {
         self.0.len()
     }
 
+    pub fn get_mean_ms(&self) -> f64 {
+        self.0.mean() / 1000.0
+    }
+
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
         self.0.value_at_quantile(quantile) as f64 / 1000.0
     }
@@ -65,7 +71,15 @@ impl From<Latency> for LatencyJson {
         let mut bytes = Vec::new();
         V2Serializer::new().serialize(&latency.0, &mut bytes).expect("the counts fit the encoding");
         let [p50_ms, p99_ms, p999_ms, max_ms] = latency.get_percentiles_ms();
-        Self { count: latency.get_count(), p50_ms, p99_ms, p999_ms, max_ms, histogram: STANDARD.encode(bytes) }
+        Self {
+            count: latency.get_count(),
+            mean_ms: latency.get_mean_ms(),
+            p50_ms,
+            p99_ms,
+            p999_ms,
+            max_ms,
+            histogram: STANDARD.encode(bytes),
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod checks;
 mod latency;
 mod phase;
+mod profiles;
 mod table;
 
 use std::collections::BTreeMap;

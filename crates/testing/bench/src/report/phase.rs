@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::profiles::Profiles;
 use super::{Latency, Merge};
 
 pub(crate) const CPU_METRIC: &str = "process_cpu_seconds_total";
@@ -91,6 +92,9 @@ pub(crate) struct PhaseReport {
     pub summary: Summary,
     /// The key is the power of ten at or below the tenant's document count.
     pub searches_by_tenant_size: BTreeMap<u64, Latency>,
+    /// The searches that had `profile`.
+    #[serde(default)]
+    pub profiles: Profiles,
     /// How late the driver started requests. It is part of their latency.
     pub send_delay: Latency,
     pub driver_cpu_seconds: f64,
@@ -159,6 +163,7 @@ impl Merge for PhaseReport {
     fn merge_from(&mut self, other: &Self) {
         self.duration_seconds = self.duration_seconds.max(other.duration_seconds);
         self.searches_by_tenant_size.merge_from(&other.searches_by_tenant_size);
+        self.profiles.merge_from(&other.profiles);
         self.send_delay.merge_from(&other.send_delay);
         self.driver_cpu_seconds += other.driver_cpu_seconds;
         self.retries.merge_from(&other.retries);

@@ -112,6 +112,17 @@ impl Report {
         write_table(formatter, &["Event", "Start s", "End s"], events.collect())
     }
 
+    /// Writes the stages of the last phase that has profiled searches.
+    fn write_stages(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(phase) = self.phases.iter().rfind(|phase| phase.profiles.total.get_count() > 0) else { return Ok(()) };
+        let rows = phase.profiles.list_times().into_iter().map(|(name, latency)| {
+            let times = [latency.get_mean_ms(), latency.get_quantile_ms(0.5), latency.get_quantile_ms(0.99)];
+            [name].into_iter().chain(times.map(|milliseconds| format!("{milliseconds:.3}"))).collect()
+        });
+        let title = format!("Stages of {} searches of {}", phase.profiles.total.get_count(), phase.format_title());
+        write_table(formatter, &[&title, "Mean ms", "p50", "p99"], rows.collect())
+    }
+
     /// Writes the latency of the last phase with searches, and the recall of all phases.
     fn write_tenant_sizes(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let last_phase = self.phases.iter().rfind(|phase| !phase.searches_by_tenant_size.is_empty());
@@ -175,6 +186,7 @@ impl fmt::Display for Report {
             instances.len()
         )?;
         self.write_phases(formatter)?;
+        self.write_stages(formatter)?;
         self.write_tenant_sizes(formatter)?;
         self.write_checks(formatter)
     }

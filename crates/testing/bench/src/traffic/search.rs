@@ -12,6 +12,7 @@ use raftsearch_workload::{Search, Write};
 use super::response::Response;
 use crate::driver::Driver;
 use crate::http::{Endpoint, Failure, Request, Sender};
+use crate::profiling::parse_profile;
 use crate::recorder::Recorder;
 use crate::report::RequestKind;
 use crate::verification::Sample;
@@ -58,6 +59,7 @@ impl Driver {
         if let Some(number) = sample_number {
             Sample::prepare_request(&mut search.request, number);
         }
+        search.request.profile = kind == RequestKind::Search && self.profile_sampler.select_search();
         let start_time = self.write_log.get_time();
         let sender = if kind == RequestKind::Flood { Sender::FloodingTenant } else { Sender::Agent };
         let body = self.post_search(sender, &search.request, avoided).await;
@@ -72,6 +74,11 @@ impl Driver {
             Ok(Ok(())) => self.checks.lock().count("responses", 1),
             Ok(Err((name, cause))) => self.report_violation(name, format!("tenant {}: {cause}", search.request.tenant)),
             Err(failure) => self.report_violation("malformed_response", failure.to_string()),
+        }
+        match search.request.profile.then(|| parse_profile(&body)) {
+            Some(Ok(profile)) => recorder.record_profile(&profile, self.get_size_class(search.tenant)),
+            Some(Err(error)) => self.report_violation("malformed_response", format!("`profile`: {error}")),
+            None => {}
         }
         if sample_number.is_some() {
             self.samples.lock().push(Sample { search, body: body.to_vec() });

@@ -38,7 +38,7 @@ impl Driver {
         let share = self.options.traffic.share;
         eprintln!("Reading back the written documents");
         self.read_back_documents().await?;
-        if share.index == 0 {
+        if share.index == 0 && !self.options.skip_digests {
             eprintln!("Comparing the replicas");
             self.compare_digests().await?;
         }

@@ -39,6 +39,7 @@ mod restore;
 mod restore_end;
 mod rollback;
 mod search_batches;
+mod search_stages;
 mod shared_calls;
 mod shared_tenant;
 mod single_replica_moves;
