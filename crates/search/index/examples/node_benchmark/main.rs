@@ -3,6 +3,7 @@
 //! `cargo run --release -p raftsearch-index --example node_benchmark -- --directory DIRECTORY`
 
 mod measurement;
+mod recall;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -18,21 +19,25 @@ use raftsearch_index::{
     Backlog, CombinedIndex, HitLocation, Index, IndexOptions, IndexReader, Query, View, prefetch_hits,
 };
 use raftsearch_model::json::decode_filter;
-use raftsearch_model::{Change, CollectionSettings, LogIndex, Metric, Operation};
+use raftsearch_model::{Change, CollectionSettings, LogIndex, Metric, Operation, ShardId};
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::Runtime;
+use raftsearch_vector::InstructionSet;
 use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
 
-use measurement::{format_distribution, get_memory_bytes, get_process_time, get_thread_time, measure_time};
+use measurement::{
+    compute_mean, format_distribution, get_memory_bytes, get_process_time, get_thread_time, measure_time,
+};
+use recall::{Node, Recall};
 use workload::Workload;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Searches and writes alternate at 25:6.
-const WRITES_PER_25_SEARCHES: u64 = 6;
 const IDLE_INTERVAL: Duration = Duration::from_millis(200);
 const FETCHED_HIT_COUNT: usize = 10;
+/// A node of the reference deployment applies about this many writes between two maintenances.
+const WRITES_PER_MAINTENANCE: u64 = 200;
 
 #[derive(Parser)]
 struct Arguments {
@@ -76,6 +81,22 @@ struct Arguments {
     kinds: Vec<SearchKind>,
     #[arg(long, default_value_t = 50)]
     limit: usize,
+    /// The limit of the keyword ranking; by default --limit.
+    #[arg(long)]
+    keyword_limit: Option<usize>,
+    /// The writes for each 1,000 searches. A node has 24 if each search asks 30 of 90 nodes.
+    #[arg(long, default_value_t = 240)]
+    write_rate: u64,
+    /// avx512, avx2, neon or scalar. The default is the fastest that the CPU supports.
+    #[arg(long)]
+    instruction_set: Option<InstructionSet>,
+    /// The searches that are compared with exact ones after each round.
+    #[arg(long, default_value_t = 0)]
+    checked_searches: u64,
+    /// For those searches, divides the shards among this many nodes, which gives the hybrid recall too. By default,
+    /// the vector recall is estimated for --collection-shards.
+    #[arg(long)]
+    checked_nodes: Option<usize>,
     /// Joins the text of this many searches in each query.
     #[arg(long, default_value_t = 1)]
     joined_searches: u64,
@@ -238,11 +259,33 @@ impl Benchmark {
         Ok(())
     }
 
-    fn measure_writes(&mut self, combined: &CombinedIndex) -> anyhow::Result<()> {
+    fn pin_views(&self) -> Vec<(ShardId, Arc<View>)> {
+        self.shards.iter().map(|shard| (shard.number, shard.index.get_reader().get_view())).collect()
+    }
+
+    /// Returns the power of ten of the rows of the tenant of search `index`.
+    fn get_size_class(&self, index: u64) -> u64 {
+        let corpus = &self.workload.corpus;
+        let tenant = corpus.get_search_tenant(index * self.arguments.joined_searches);
+        10u64.pow(corpus.get_tenant_size(tenant).max(1).ilog10())
+    }
+
+    fn generate_query(&self, kind: SearchKind, index: u64) -> anyhow::Result<Query> {
+        let Arguments { joined_searches, limit, keyword_limit, ref filter, .. } = self.arguments;
+        let mut query = self.workload.generate_query(kind, index, joined_searches, limit);
+        query.keyword.iter_mut().for_each(|keyword| keyword.limit = keyword_limit.unwrap_or(limit));
+        query.filter = filter.as_deref().map(decode_filter).transpose()?.or(query.filter);
+        Ok(query)
+    }
+
+    fn measure_writes(&mut self, combined: &Arc<CombinedIndex>) -> anyhow::Result<()> {
         let readers: Vec<_> = self.shards.iter().map(|shard| shard.index.get_reader()).collect();
         let (start_time, mut apply_time, mut follow_time) = (get_process_time() - get_thread_time(), 0.0, 0.0);
-        for _ in 0..self.arguments.writes {
+        for index in 1..=self.arguments.writes {
             self.apply_write(&mut apply_time)?;
+            if index.is_multiple_of(WRITES_PER_MAINTENANCE) && !self.arguments.no_combined_index {
+                measure_time(&mut follow_time, || combined.start_maintenance(|| self.pin_views()));
+            }
             if combined.count_shards() > 0 {
                 run_search(combined, &readers, &Query::default(), &mut follow_time, &mut 0.0)?;
             }
@@ -264,23 +307,22 @@ impl Benchmark {
         )
     }
 
-    /// Returns a combined index that has finished its builds. It has no rows unless there are many small shards.
-    fn build_combined_index(&self) -> Arc<CombinedIndex> {
-        let combined = Arc::new(self.create_combined_index());
+    /// Maintains the index of each of `nodes` until it has finished its builds.
+    fn build_combined_indexes(&self, nodes: &[Node]) {
+        let is_building = || nodes.iter().any(|node| node.combined.get_tenant_index_status().1);
         let (start_time, mut previous_time, mut idle_count) = (get_process_time(), 0.0, 0);
-        while (idle_count < 5 || combined.get_tenant_index_status().1) && !self.arguments.no_combined_index {
-            let get_view = |shard: &Shard| (shard.number, shard.index.get_reader().get_view());
-            combined.start_maintenance(|| self.shards.iter().map(get_view).collect());
+        while (idle_count < 5 || is_building()) && !self.arguments.no_combined_index {
+            nodes.iter().for_each(|node| node.combined.start_maintenance(|| node.views.clone()));
             std::thread::sleep(IDLE_INTERVAL);
             let busy_time = get_process_time() - std::mem::replace(&mut previous_time, get_process_time());
             idle_count = if busy_time < IDLE_INTERVAL.as_micros() as f64 / 20.0 { idle_count + 1 } else { 0 };
         }
         let build_time = (get_process_time() - start_time) / self.arguments.documents as f64;
-        let (shard_count, (copied_count, _)) = (combined.count_shards(), combined.get_tenant_index_status());
+        let shard_count: usize = nodes.iter().map(|node| node.combined.count_shards()).sum();
+        let row_count: u64 = nodes.iter().map(|node| node.combined.get_tenant_index_status().0).sum();
         println!(
-            "combined index: {shard_count} shards, {copied_count} copied vectors, {build_time:.2} µs per document"
+            "combined index: {shard_count} shards, {row_count} rows of tenant indexes, {build_time:.2} µs per document"
         );
-        combined
     }
 
     fn measure_searches(
@@ -290,18 +332,21 @@ impl Benchmark {
         first_search: u64,
     ) -> anyhow::Result<()> {
         let readers: Vec<_> = self.shards.iter().map(|shard| shard.index.get_reader()).collect();
-        let filter = self.arguments.filter.as_deref().map(decode_filter).transpose()?;
+        let mut class_times = BTreeMap::<u64, [Vec<f64>; 2]>::new();
         let (mut search_times, mut fetch_time, mut score_sum) = (Vec::new(), 0.0, 0.0);
         let empty = self.create_combined_index();
+        let write_rate = if self.arguments.writes > 0 { self.arguments.write_rate } else { 0 };
         for index in first_search..first_search + self.arguments.searches {
-            let mut query =
-                self.workload.generate_query(kind, index, self.arguments.joined_searches, self.arguments.limit);
-            query.filter = filter.clone().or(query.filter);
-            let mut search_time = 0.0;
-            let combined = if self.arguments.alternate && index % 2 == 1 { &empty } else { combined };
+            let (query, mut search_time) = (self.generate_query(kind, index)?, 0.0);
+            let is_direct = self.arguments.alternate && index % 2 == 1;
+            let combined = if is_direct { &empty } else { combined };
             score_sum += run_search(combined, &readers, &query, &mut search_time, &mut fetch_time)?;
             search_times.push(search_time);
-            if self.arguments.writes > 0 && index % 25 < WRITES_PER_25_SEARCHES {
+            if !is_direct {
+                let times = class_times.entry(self.get_size_class(index)).or_default();
+                times[usize::from(query.filter.is_some())].push(search_time);
+            }
+            for _ in index * write_rate / 1000..(index + 1) * write_rate / 1000 {
                 self.apply_write(&mut 0.0)?;
             }
         }
@@ -313,6 +358,44 @@ impl Benchmark {
         }
         let distribution = format_distribution(&mut search_times);
         println!("{kind:?} search, µs: {distribution}; fetch {fetch_time:.1}; keyword score sum {score_sum:.6}");
+        for (row_count, times) in class_times {
+            let [unfiltered, filtered] = times.each_ref().map(|times| compute_mean(times));
+            let times = times.concat();
+            let (percent, mean) = (100 * times.len() / search_times.len(), compute_mean(&times));
+            println!(
+                "  from {row_count:>8} rows, {percent:>3}%: {mean:.1} (unfiltered {unfiltered:.1}, filtered {filtered:.1})"
+            );
+        }
+        Ok(())
+    }
+
+    /// Prints the recall@10 for each class of tenant sizes, without and with a filter.
+    fn measure_recall(&self, combined: &Arc<CombinedIndex>) -> anyhow::Result<()> {
+        let mut nodes = vec![Node { views: self.pin_views(), combined: combined.clone() }];
+        if let Some(node_count) = self.arguments.checked_nodes.filter(|&count| count > 1) {
+            let create_node = |index| Node {
+                views: self.pin_views().into_iter().skip(index).step_by(node_count).collect(),
+                combined: Arc::new(self.create_combined_index()),
+            };
+            nodes = (0..node_count).map(create_node).collect();
+            self.build_combined_indexes(&nodes);
+        }
+        let share = f64::from(self.arguments.shards) / f64::from(self.get_settings().shards);
+        let mut recalls = BTreeMap::<(u64, bool), [Recall; 2]>::new();
+        for index in 0..self.arguments.checked_searches {
+            let query = self.generate_query(SearchKind::Hybrid, index)?;
+            let recalls = recalls.entry((self.get_size_class(index), query.filter.is_some())).or_default();
+            match self.arguments.checked_nodes {
+                Some(_) => recall::measure_cluster_recall(&nodes, &query, recalls)?,
+                None => recall::estimate_share_recall(&nodes[0], share, &query, &mut recalls[0])?,
+            }
+        }
+        for ((row_count, is_filtered), recalls) in recalls {
+            let [vector, hybrid] = recalls.map(Recall::get_value);
+            println!(
+                "recall@10 from {row_count:>8} rows, filtered {is_filtered:<5}: vector {vector:.3}, hybrid {hybrid:.3}"
+            );
+        }
         Ok(())
     }
 
@@ -384,6 +467,7 @@ fn run_search(
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
+    arguments.instruction_set.into_iter().for_each(InstructionSet::set_as_default);
     let executor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let runtime = executor.block_on(async { raftsearch_runtime::system::create_runtime() });
     let kind = if arguments.single_tenant { CorpusKind::SingleTenant } else { CorpusKind::Helpdesk };
@@ -411,7 +495,8 @@ fn main() -> anyhow::Result<()> {
     benchmark.print_storage();
     // It loads every block, as a node that has served for a while has done.
     benchmark.shards.iter().try_for_each(|shard| shard.index.get_reader().get_view().preload_segments(|| true))?;
-    let combined = benchmark.build_combined_index();
+    let combined = Arc::new(benchmark.create_combined_index());
+    benchmark.build_combined_indexes(&[Node { views: benchmark.pin_views(), combined: combined.clone() }]);
     let mut search_count = 0;
     for _ in 0..benchmark.arguments.rounds {
         if benchmark.arguments.writes > 0 {
@@ -421,6 +506,7 @@ fn main() -> anyhow::Result<()> {
             benchmark.measure_searches(&combined, kind, search_count)?;
             search_count += benchmark.arguments.searches;
         }
+        benchmark.measure_recall(&combined)?;
         benchmark.print_storage();
     }
     Ok(())

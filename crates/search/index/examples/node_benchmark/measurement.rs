@@ -32,11 +32,16 @@ pub fn get_memory_bytes(field: &str) -> f64 {
     kibibytes.unwrap_or(f64::NAN) * 1024.0
 }
 
+/// Returns NaN if there are no `samples`.
+pub fn compute_mean(samples: &[f64]) -> f64 {
+    samples.iter().sum::<f64>() / samples.len() as f64
+}
+
 /// Returns the mean and the percentiles of `samples`.
 pub fn format_distribution(samples: &mut [f64]) -> String {
     samples.sort_by(f64::total_cmp);
     let get_percentile = |percent: usize| samples.get(samples.len() * percent / 100).copied().unwrap_or(f64::NAN);
-    let mean = samples.iter().sum::<f64>() / samples.len() as f64;
+    let mean = compute_mean(samples);
     format!(
         "mean {mean:.1}, p10 {:.1}, p50 {:.1}, p99 {:.0}",
         get_percentile(10),

@@ -23,6 +23,8 @@ mod tests;
 mod widening;
 
 use std::fmt;
+use std::str::FromStr;
+use std::sync::OnceLock;
 
 pub(crate) use candidates::Candidates;
 use raftsearch_blockfile::prefetch;
@@ -181,6 +183,8 @@ enum Level {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InstructionSet(Level);
 
+static DEFAULT_SET: OnceLock<InstructionSet> = OnceLock::new();
+
 /// Calls the function of the module that belongs to an [`InstructionSet`].
 macro_rules! dispatch {
     ($instruction_set:expr, $function:ident$(::<$bits:literal>)?($($argument:expr),*)) => {
@@ -214,9 +218,17 @@ impl InstructionSet {
         levels.into_iter().filter_map(|(level, is_supported)| is_supported.then_some(Self(level)))
     }
 
-    /// Returns the fastest instruction set of this CPU.
+    /// Returns the fastest instruction set of this CPU, unless [`Self::set_as_default`] has chosen another.
     pub fn detect() -> Self {
-        Self::iterate_supported().next().unwrap_or(Self(Level::Scalar))
+        *DEFAULT_SET.get_or_init(|| Self::iterate_supported().next().unwrap_or(Self(Level::Scalar)))
+    }
+
+    /// Makes the whole process use this instruction set, so that a benchmark can stand for another CPU.
+    ///
+    /// # Panics
+    /// If [`Self::detect`] has been called.
+    pub fn set_as_default(self) {
+        DEFAULT_SET.set(self).expect("no instruction set is in use yet");
     }
 
     /// Calls `function`, compiled for this instruction set as far as it is inlined.
@@ -287,6 +299,15 @@ impl InstructionSet {
     /// Appends the candidates of `input` whose score is at least `minimum` and less than `limit` to `output`.
     pub(crate) fn select_candidates(self, input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
         dispatch!(self, select_candidates(input, minimum, limit, output))
+    }
+}
+
+impl FromStr for InstructionSet {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let found = Self::iterate_supported().find(|set| name.eq_ignore_ascii_case(&set.to_string()));
+        found.ok_or_else(|| format!("this CPU has no instruction set \"{name}\""))
     }
 }
 
