@@ -16,6 +16,8 @@
 //! Where the segments exceed the memory, a [`DocumentRanking`] reads no byte rows. It orders the rows by the estimates
 //! from their codes and lists, and reads the vectors of the best.
 //!
+//! [`TenantVectors`] has the lists and byte rows of one tenant's rows in many segments, in memory.
+//!
 //! A residual is the vector, normalized under cosine, minus the center of its partition. The rotation is a fixed
 //! pseudo-random orthogonal transform, so the quantization error has a known standard deviation for any data.
 //! Difficult data therefore costs time instead of recall.
@@ -29,7 +31,6 @@
 //! The crate knows nothing of documents, tenants' names, filters or files.
 
 mod append_buffer;
-mod copy;
 mod encoding;
 mod kernels;
 mod lists;
@@ -39,8 +40,8 @@ mod search;
 mod segment;
 mod space;
 mod stored;
+mod tenant;
 
-pub use copy::{QuantizedCopy, QuantizedCopyWriter, RowLanes};
 pub use kernels::InstructionSet;
 pub use memtable::MemtableVectors;
 pub use search::{
@@ -49,3 +50,4 @@ pub use search::{
 };
 pub use segment::{SegmentVectors, SegmentVectorsWriter};
 pub use space::{MAX_DIMENSIONS, VectorSpace};
+pub use tenant::{TenantVectors, TenantVectorsWriter};

@@ -18,8 +18,6 @@ pub struct VectorSpace {
     pub(crate) dimensions: usize,
     /// The length of a byte row: `dimensions` rounded up to whole slices, or 0 if vectors are not quantized.
     pub(crate) padded_dimensions: usize,
-    /// Whether a section has the vectors themselves. A [`crate::QuantizedCopy`] does not.
-    pub(crate) stores_vectors: bool,
     pub(crate) vector_type: VectorType,
     pub(crate) metric: Metric,
     pub(crate) instruction_set: InstructionSet,
@@ -37,7 +35,6 @@ impl VectorSpace {
         Self {
             dimensions,
             padded_dimensions,
-            stores_vectors: true,
             vector_type: VectorType::F32,
             metric,
             instruction_set: InstructionSet::detect(),

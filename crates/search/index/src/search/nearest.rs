@@ -20,8 +20,8 @@ use crate::segment::vector_slots::SlotTable;
 /// The number of scopes between two dependent loads of one scope, which would otherwise be serial cache misses.
 const PREFETCH_DISTANCE: usize = 6;
 const MIN_BATCH_HITS: usize = 1024;
-/// The tag of a vector copy. Every other source has the index of its scope.
-const COPY_TAG: u32 = u32::MAX;
+/// The tag of the tenant's index. Every other source has the index of its scope.
+const INDEX_TAG: u32 = u32::MAX;
 
 /// Returns the best `query.limit` documents by descending score and ascending id.
 pub(super) fn rank_documents(
@@ -34,11 +34,11 @@ pub(super) fn rank_documents(
         return create_ranking(scopes, query, rank_by_estimates(rows, space, query)?);
     }
     let remove_tag = |error: SourceCorruption| error.corruption;
-    let copy = scopes.tenant_index.and_then(|index| index.batch.copy.as_ref()).filter(|_| !query.exact);
-    let copied = copy.and_then(|_| IndexedRows::find(rows));
+    let vectors = scopes.tenant_index.and_then(|index| index.vectors.as_ref()).filter(|_| !query.exact);
+    let indexed = vectors.and_then(|_| IndexedRows::find(rows));
     let slot_error = Cell::new(None);
-    let find_origin = |tag: u32, slot: u32| match &copied {
-        Some(copied) if tag == COPY_TAG => copied.find_origin(slot - copied.tenant_index.rows.start),
+    let find_origin = |tag: u32, slot: u32| match &indexed {
+        Some(indexed) if tag == INDEX_TAG => indexed.find_origin(slot),
         _ => {
             let scope = &scopes.scopes[tag as usize];
             let row = read_slot_row(scope, slot).map_err(|error| slot_error.set(Some(error)));
@@ -54,9 +54,9 @@ pub(super) fn rank_documents(
         let (scope, row) = find_origin(tag, row);
         rows.contains(scope, row)
     };
-    let read_copied_vector = |row: u32| {
-        let (scope, row) = find_origin(COPY_TAG, row);
-        scope.snapshot.as_segment().expect("a copy has only rows of segments").read_stored_vector(row)
+    let read_indexed_vector = |row: u32| {
+        let (scope, row) = find_origin(INDEX_TAG, row);
+        scope.snapshot.as_segment().expect("an index has only rows of segments").read_stored_vector(row)
     };
     let test_rows = |batch: &[(u32, u32)]| rows.test_rows(batch.iter().map(|&(tag, row)| find_origin(tag, row)));
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
@@ -65,10 +65,10 @@ pub(super) fn rank_documents(
         search.set_row_filter(&matches_filter);
         search.set_batch_filter(&test_rows);
     }
-    if let Some((IndexedRows { tenant_index, other_scopes, mask, lanes, .. }, copy)) = copied.as_ref().zip(copy) {
+    if let Some((IndexedRows { other_scopes, mask, lanes, .. }, vectors)) = indexed.as_ref().zip(vectors) {
         search
-            .add_copy(COPY_TAG, copy, tenant_index.rows.clone(), mask.as_deref(), lanes, &read_copied_vector)
-            .and_then(|()| add_scopes(&mut search, rows, &slot_masks, |index| other_scopes.get(index).copied()))
+            .add_tenant_vectors(INDEX_TAG, vectors, mask.as_deref(), lanes, &read_indexed_vector)
+            .and_then(|()| add_scopes(&mut search, rows, &slot_masks, |index| other_scopes.get(index).indexed()))
     } else {
         add_scopes(&mut search, rows, &slot_masks, |index| scopes.scopes.get(index))
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 
 use raftsearch_blockfile::{Corruption, ReadScope};
 use raftsearch_runtime::{HashMap, Reservation, Runtime};
-use raftsearch_vector::{QuantizedCopy, QuantizedCopyWriter, VectorSpace};
+use raftsearch_vector::{TenantVectors, TenantVectorsWriter, VectorSpace};
 
 use super::keyword::{self, KeywordIndex};
 use super::maintenance::JOB_COUNT;
@@ -24,7 +24,7 @@ const MIN_STORED_MASK_ROWS: [usize; 2] = [4096, 512];
 const BATCH_BYTES: u64 = 32 << 20;
 
 /// A build gives way to waiting searches after this many rows.
-const ROWS_PER_PAUSE: usize = 64;
+const ROWS_PER_PAUSE: u32 = 64;
 
 /// What the build of one batch reads.
 pub(super) struct BuildInput<'a> {
@@ -62,11 +62,9 @@ impl PlannedTenant {
         }
     }
 
-    /// Returns the memory of the tenant's entry in a half-empty table, and of its [`raftsearch_vector::RowLanes`].
+    /// Returns the memory of the tenant's entry in a half-empty table.
     fn count_entry_bytes(&self) -> u64 {
-        let lane_bytes = if self.stores_masks() { self.row_count as usize * size_of::<u32>() } else { 0 };
-        (2 * size_of::<(u64, Arc<TenantIndex>)>() + size_of::<TenantIndex>() + size_of_val(&*self.parts) + lane_bytes)
-            as u64
+        (2 * size_of::<(u64, Arc<TenantIndex>)>() + size_of::<TenantIndex>() + size_of_val(&*self.parts)) as u64
     }
 }
 
@@ -114,7 +112,7 @@ impl Plan {
 
     /// Returns the number of tenants of the next batch and about how many bytes it takes at most, or `None` at the end.
     pub fn measure_batch(&self, input: &BuildInput<'_>) -> Option<(usize, u64)> {
-        let (_scope, row_bytes) = (ReadScope::enter(), QuantizedCopy::estimate_row_bytes(self.space).unwrap_or(0));
+        let (_scope, row_bytes) = (ReadScope::enter(), TenantVectors::estimate_row_bytes(self.space).unwrap_or(0));
         let (mut tenant_count, mut byte_count) = (0, 0);
         for tenant in self.tenants.iter().rev() {
             if byte_count >= BATCH_BYTES {
@@ -141,37 +139,36 @@ impl Plan {
         let tenants = self.tenants.split_off(self.tenants.len() - tenant_count);
         let _scope = ReadScope::enter();
         let keyword_indexes = keyword::build_indexes(input, &tenants)?;
-        let copy = build_vectors(input, &tenants)?;
+        let (vectors, vector_bytes) = build_vectors(input, &tenants)?;
         let entry_bytes: u64 = tenants.iter().map(PlannedTenant::count_entry_bytes).sum();
         let keyword_bytes: u64 = keyword_indexes.iter().flatten().map(KeywordIndex::get_byte_count).sum();
-        memory.resize(copy.as_ref().map_or(0, QuantizedCopy::get_byte_count) as u64 + keyword_bytes + entry_bytes);
-        let (batch, mut end_row) = (Arc::new(Batch { copy, segments: self.segments.clone(), _memory: memory }), 0);
-        let create_entry = |(tenant, keyword): (PlannedTenant, _)| {
-            let (rows, parts) = (end_row..end_row + tenant.row_count, Arc::<[Part]>::from(&*tenant.parts));
-            end_row = rows.end;
-            let list_lanes =
-                || batch.copy.as_ref().map_or(Ok(Default::default()), |it| it.list_row_lanes(rows.clone()));
-            let row_lanes = tenant.stores_masks().then(list_lanes).transpose()?;
-            let budget = &input.runtime.memory;
-            let masks = row_lanes.map(|lanes| Box::new(MaskStore::new(parts.clone(), lanes, budget.clone())));
-            let index = TenantIndex { row_count: tenant.row_count, keyword, batch: batch.clone(), rows, parts, masks };
+        memory.resize(vector_bytes as u64 + keyword_bytes + entry_bytes);
+        let batch = Arc::new(Batch { segments: self.segments.clone(), _memory: memory });
+        let create_entry = |((tenant, keyword), vectors): ((PlannedTenant, _), Option<TenantVectors>)| {
+            let parts = Arc::<[Part]>::from(&*tenant.parts);
+            let masks = tenant
+                .stores_masks()
+                .then(|| Box::new(MaskStore::new(parts.clone(), vectors.clone(), input.runtime.memory.clone())));
+            let index =
+                TenantIndex { row_count: tenant.row_count, keyword, vectors, batch: batch.clone(), parts, masks };
             Ok((tenant.hash, Arc::new(index)))
         };
-        tenants.into_iter().zip(keyword_indexes).map(create_entry).collect()
+        tenants.into_iter().zip(keyword_indexes).zip(vectors).map(create_entry).collect()
     }
 }
 
-fn build_vectors(input: &BuildInput<'_>, tenants: &[PlannedTenant]) -> crate::Result<Option<QuantizedCopy>> {
-    if QuantizedCopy::estimate_row_bytes(input.space).is_none() {
-        return Ok(None);
-    }
-    let mut writer = QuantizedCopyWriter::new(input.space, tenants.iter().map(|it| it.row_count as usize).sum());
+/// Returns the vectors of each of `tenants`, and the memory that they occupy.
+fn build_vectors(
+    input: &BuildInput<'_>,
+    tenants: &[PlannedTenant],
+) -> crate::Result<(Vec<Option<TenantVectors>>, usize)> {
+    let mut writer = TenantVectorsWriter::new(input.space, tenants.iter().map(|it| it.row_count as usize).sum());
     for PlannedTenant { row_count, parts, .. } in tenants {
-        writer.push_tenant_with(*row_count as usize, |offset| {
+        writer.push_tenant(*row_count, |offset| {
             if offset.is_multiple_of(ROWS_PER_PAUSE) {
                 input.runtime.tasks.pause_for_searches();
             }
-            let (index, row) = find_part(parts, offset as u32);
+            let (index, row) = find_part(parts, offset);
             let part = &parts[index];
             let Some(segment) = input.get_segment(part).filter(|_| row < part.first_row + part.row_count) else {
                 return Ok(None);
@@ -179,5 +176,5 @@ fn build_vectors(input: &BuildInput<'_>, tenants: &[PlannedTenant]) -> crate::Re
             Ok::<_, IndexError>(segment.read_vector(row)?)
         })?;
     }
-    Ok(Some(writer.finish()?))
+    Ok(writer.finish())
 }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
 use raftsearch_columns::CompiledFilter;
 use raftsearch_runtime::{MemoryBudget, MemoryUse, Reservation, should_stop};
-use raftsearch_vector::RowLanes;
+use raftsearch_vector::TenantVectors;
 
 use super::Part;
 use crate::bitmap::{clear_trailing_bits, iterate_bits};
@@ -51,7 +51,7 @@ pub(crate) struct StoredMask {
     pub words: Vec<u64>,
     /// With a filter, the rows whose stored metadata matches it.
     pub column_words: Vec<u64>,
-    /// With a filter, a superset of `words` in the order of the index's lists. See [`RowLanes`].
+    /// With a filter, a superset of `words` in the order of the lanes. See [`TenantVectors::count_lane_words`].
     pub lanes: Vec<u32>,
     _memory: Reservation,
 }
@@ -65,15 +65,15 @@ struct FilterEntry {
 /// The stored masks of one tenant. Searches never wait for its locks.
 pub(crate) struct MaskStore {
     parts: Arc<[Part]>,
-    row_lanes: RowLanes,
+    vectors: Option<TenantVectors>,
     budget: MemoryBudget,
     live_masks: Mutex<Vec<Arc<StoredMask>>>,
     filters: Mutex<Vec<FilterEntry>>,
 }
 
 impl MaskStore {
-    pub fn new(parts: Arc<[Part]>, row_lanes: RowLanes, budget: MemoryBudget) -> Self {
-        Self { parts, row_lanes, budget, live_masks: Mutex::default(), filters: Mutex::default() }
+    pub fn new(parts: Arc<[Part]>, vectors: Option<TenantVectors>, budget: MemoryBudget) -> Self {
+        Self { parts, vectors, budget, live_masks: Mutex::default(), filters: Mutex::default() }
     }
 
     /// Returns the live mask, if it is available. `snapshots` has the searched snapshot of each part, and the words of
@@ -139,7 +139,8 @@ impl MaskStore {
     /// Returns a copy of `source` or an empty mask, unless the memory is short.
     fn create_mask(&self, source: Option<&StoredMask>, has_filter: bool) -> Option<StoredMask> {
         let word_count = self.parts.last()?.get_word_range().end;
-        let [column_count, block_count] = if has_filter { [word_count, self.row_lanes.block_count] } else { [0; 2] };
+        let lane_word_count = self.vectors.as_ref().map_or(0, TenantVectors::count_lane_words);
+        let [column_count, block_count] = if has_filter { [word_count, lane_word_count] } else { [0; 2] };
         let byte_count = (word_count + column_count) * size_of::<u64>() + block_count * size_of::<u32>();
         Some(StoredMask {
             _memory: self.budget.try_reserve(MemoryUse::TenantIndexes, byte_count as u64).ok()?,
@@ -201,6 +202,8 @@ impl MaskStore {
         for ((word, patched), column) in words.iter_mut().zip(patched_words).zip(column_words) {
             *word &= patched | column;
         }
-        iterate_bits(words).for_each(|bit| self.row_lanes.set_lane(part.offset + offset + bit, &mut mask.lanes));
+        if let Some(vectors) = &self.vectors {
+            vectors.set_lanes(iterate_bits(words).map(|bit| part.offset + offset + bit), &mut mask.lanes);
+        }
     }
 }

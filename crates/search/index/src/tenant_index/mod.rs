@@ -18,7 +18,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use raftsearch_blockfile::prefetch_slice;
 use raftsearch_runtime::{HashMap, Reservation};
-use raftsearch_vector::QuantizedCopy;
+use raftsearch_vector::TenantVectors;
 
 use crate::segment::Segment;
 use crate::source::Shared;
@@ -29,10 +29,8 @@ pub(crate) use masks::{MaskStore, StoredMask};
 /// The segments of one build. They may be dropped, but no other segment gets one of their addresses.
 type SegmentSet = Arc<[Weak<Shared<Segment>>]>;
 
-/// The rows of the tenants that were built together.
-pub(crate) struct Batch {
-    /// `None` if the vectors are not quantized.
-    pub copy: Option<QuantizedCopy>,
+/// The tenants that were built together, and share their memory.
+struct Batch {
     segments: SegmentSet,
     _memory: Reservation,
 }
@@ -72,8 +70,9 @@ pub(crate) struct TenantIndex {
     pub row_count: u32,
     #[expect(dead_code, reason = "the keyword ranking does not read it yet")]
     pub keyword: Option<KeywordIndex>,
-    pub batch: Arc<Batch>,
-    pub rows: Range<u32>,
+    /// `None` if the segments are searched directly.
+    pub vectors: Option<TenantVectors>,
+    batch: Arc<Batch>,
     /// In the order of their offsets.
     pub parts: Arc<[Part]>,
     /// Only a large tenant has one.
@@ -85,7 +84,7 @@ impl TenantIndex {
     #[inline]
     pub fn prefetch_fields(&self) {
         prefetch_slice(&self.parts);
-        self.batch.copy.iter().for_each(QuantizedCopy::prefetch_fields);
+        self.vectors.iter().for_each(TenantVectors::prefetch_start);
     }
 }
 

@@ -3,6 +3,7 @@
 //! Run `cargo run --release -p raftsearch-vector --example vector_bench -- --help` for the options.
 
 mod recall;
+mod tenant_index;
 
 use std::error::Error;
 use std::ops::Range;
@@ -20,9 +21,13 @@ use raftsearch_vector::{
 };
 use raftsearch_workload::{Corpus, CorpusKind, CorpusSpec};
 use rand::prelude::*;
+use tenant_index::{IndexMask, TenantIndex};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A segment has its index as its tag, and a memtable the complement of its index.
+const INDEX_TAG: u32 = 1 << 30;
 
 #[derive(Parser)]
 struct Arguments {
@@ -45,6 +50,9 @@ struct Arguments {
     /// The number of segments in all shards.
     #[arg(long, default_value_t = 36)]
     segments: usize,
+    /// Searches the segments through one index for each tenant, as a node does with its large segments.
+    #[arg(long)]
+    tenant_index: bool,
     #[arg(long, default_value_t = 12)]
     memtables: usize,
     /// The share of the documents that is in memtables.
@@ -76,7 +84,7 @@ struct Arguments {
     repeats: usize,
     /// avx512, avx2, neon or scalar. The default is the fastest that the CPU supports.
     #[arg(long)]
-    instruction_set: Option<String>,
+    instruction_set: Option<InstructionSet>,
 }
 
 fn parse_metric(name: &str) -> Result<Metric, String> {
@@ -103,6 +111,7 @@ struct Ranking {
 /// For each tenant, the matching rows of each of its sources.
 struct Filter {
     segment_masks: Vec<Vec<Vec<u64>>>,
+    index_masks: Vec<IndexMask>,
     memtable_masks: Vec<Vec<(u32, Vec<u64>)>>,
 }
 
@@ -112,6 +121,8 @@ struct Node {
     segments: Vec<SegmentVectors>,
     memtables: Vec<MemtableVectors>,
     segment_rows: Vec<Vec<(u32, Range<u32>)>>,
+    /// Empty without --tenant-index.
+    indexes: Vec<TenantIndex>,
     memtable_masks: Vec<Vec<(u32, Vec<u64>)>>,
 }
 
@@ -131,6 +142,7 @@ impl Node {
             space,
             segments: Vec::new(),
             memtables: Vec::new(),
+            indexes: Vec::new(),
             segment_rows: vec![Vec::new(); tenants.len()],
             memtable_masks: vec![Vec::new(); tenants.len()],
         };
@@ -149,6 +161,9 @@ impl Node {
         let [segment_time, memtable_time] = [(segment_time, segment_inputs), (memtable_time, memtable_inputs)]
             .map(|(time, inputs)| time.as_nanos() as usize / inputs.iter().map(Vec::len).sum::<usize>().max(1));
         println!("encoding: {segment_time} ns per segment row, {memtable_time} ns per memtable row");
+        if arguments.tenant_index {
+            node.indexes = tenant_index::build_indexes(&node)?;
+        }
         Ok(node)
     }
 
@@ -199,7 +214,8 @@ impl Node {
 
     /// Returns the filter that matches the rows whose vectors satisfy `is_matching`.
     fn create_filter(&self, mut is_matching: impl FnMut(&[f32]) -> bool) -> Filter {
-        let mut filter = Filter { segment_masks: Vec::new(), memtable_masks: self.memtable_masks.clone() };
+        let mut filter =
+            Filter { segment_masks: Vec::new(), index_masks: Vec::new(), memtable_masks: self.memtable_masks.clone() };
         for ranges in &self.segment_rows {
             let create_mask = |(index, rows): &(u32, Range<u32>)| {
                 let mut mask = vec![0; rows.len().div_ceil(64)];
@@ -213,6 +229,8 @@ impl Node {
             };
             filter.segment_masks.push(ranges.iter().map(create_mask).collect());
         }
+        let index_masks = self.indexes.iter().zip(&filter.segment_masks).map(|(index, masks)| index.create_mask(masks));
+        filter.index_masks = index_masks.collect();
         for (index, mask) in filter.memtable_masks.iter_mut().flatten() {
             for row in 0..mask.len() * 64 {
                 let get_vector = || self.memtables[*index as usize].get_vector(row as u32);
@@ -233,16 +251,31 @@ impl Node {
         ranking: Ranking,
         exact: bool,
     ) -> (Vec<VectorHit>, SearchCounters) {
+        let tenant_index = self.indexes.get(query.tenant).filter(|index| !exact && index.vectors.is_some());
+        let read_vector = |row| {
+            let (segment, row) = self.indexes[query.tenant].find_origin(row);
+            self.segments[segment as usize].read_stored_vector(row)
+        };
         let mut search = VectorSearch::new(self.space, &query.vector, ranking.limit, exact);
         search.set_window(ranking.window, 1.0 / ranking.node_count as f32);
-        for (range_index, (index, rows)) in self.segment_rows[query.tenant].iter().enumerate() {
+        if let Some(vectors) = tenant_index.and_then(|index| index.vectors.as_ref()) {
+            let mask = filter.map(|filter| &filter.index_masks[query.tenant]);
+            let (words, lanes) = (mask.map(|mask| &*mask.words), mask.map_or(&[][..], |mask| &mask.lanes));
+            search.add_tenant_vectors(INDEX_TAG, vectors, words, lanes, &read_vector).expect("valid segments");
+        }
+        let ranges = self.segment_rows[query.tenant].iter().take_while(|_| tenant_index.is_none());
+        for (range_index, (index, rows)) in ranges.enumerate() {
             let mask = filter.map(|filter| &filter.segment_masks[query.tenant][range_index][..]);
             search.add_segment(*index, &self.segments[*index as usize], rows.clone(), mask).expect("a valid segment");
         }
         for (index, mask) in &filter.map_or(&self.memtable_masks, |filter| &filter.memtable_masks)[query.tenant] {
             search.add_memtable(!index, &self.memtables[*index as usize], mask).expect("a valid memtable");
         }
-        search.finish_with_counters().expect("valid sources")
+        let (mut hits, counters) = search.finish_with_counters().expect("valid sources");
+        for hit in hits.iter_mut().filter(|hit| hit.source == INDEX_TAG) {
+            (hit.source, hit.row) = self.indexes[query.tenant].find_origin(hit.row);
+        }
+        (hits, counters)
     }
 }
 
@@ -327,11 +360,7 @@ fn print_search_times(node: &Node, queries: &[Query], filter: &Filter, ranking: 
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments = Arguments::parse();
-    let is_requested = |set: &InstructionSet| {
-        arguments.instruction_set.as_ref().is_none_or(|name| name.eq_ignore_ascii_case(&set.to_string()))
-    };
-    let instruction_set =
-        InstructionSet::iterate_supported().find(is_requested).ok_or("unsupported --instruction-set")?;
+    let instruction_set = arguments.instruction_set.unwrap_or_else(InstructionSet::detect);
     let space = VectorSpace::new(arguments.dimensions, arguments.metric).with_instruction_set(instruction_set);
     let (tenants, queries) = load_input(&arguments)?;
     if queries.is_empty() {

@@ -1,6 +1,5 @@
 //! Compares searches with exact ones.
 
-use raftsearch_vector::VectorHit;
 use rand::prelude::*;
 
 use crate::{Filter, Node, Query, Ranking};
@@ -27,34 +26,38 @@ fn compute_rank_weights(length: usize, node_count: usize) -> Vec<f64> {
     weights
 }
 
-/// Returns the recall of each of `cases`, which is a ranking and the number of its best rows that count.
+/// Returns the recall of each of `cases`, which is a ranking and the number of its best rows that count. Also returns
+/// the mean number of scanned blocks of 32 rows and of byte rows, which cost about the same.
 fn measure_recalls<'a>(
     node: &Node,
     searches: impl Iterator<Item = (&'a Query, Option<&'a Filter>)>,
     cases: &[(Ranking, usize)],
-) -> Vec<f64> {
+) -> Vec<(f64, usize)> {
     let limit = cases.iter().map(|&(ranking, length)| ranking.limit.min(length)).max().unwrap_or(0).max(10);
     let weights: Vec<_> =
         cases.iter().map(|&(ranking, length)| compute_rank_weights(length, ranking.node_count)).collect();
-    let mut sums = vec![(0.0, 0.0); cases.len()];
+    let mut sums = vec![(0.0, 0.0, 0); cases.len()];
+    let mut search_count = 0;
     for (query, filter) in searches {
+        search_count += 1;
         let exact_hits = node.run_search(query, filter, Ranking { limit, window: limit, node_count: 1 }, true).0;
-        for (((ranking, _), weights), (found_sum, expected_sum)) in cases.iter().zip(&weights).zip(&mut sums) {
-            let hits: Vec<VectorHit> = node.run_search(query, filter, *ranking, false).0;
+        for (((ranking, _), weights), (found_sum, expected_sum, cost)) in cases.iter().zip(&weights).zip(&mut sums) {
+            let (hits, counters) = node.run_search(query, filter, *ranking, false);
+            *cost += (counters.list_row_count + counters.code_count) / 32 + counters.byte_row_count;
             for (hit, weight) in exact_hits.iter().zip(weights) {
                 *expected_sum += weight;
                 *found_sum += weight * f64::from(hits.contains(hit));
             }
         }
     }
-    sums.into_iter().map(|(found_sum, expected_sum)| found_sum / expected_sum).collect()
+    sums.into_iter().map(|(found_sum, expected_sum, cost)| (found_sum / expected_sum, cost / search_count)).collect()
 }
 
 /// Prints the recall within the whole of `ranking` and within its best 10.
 pub fn print_recall(node: &Node, queries: &[Query], filter: &Filter, ranking: Ranking) {
     let lengths = [ranking.window, ranking.window.min(10)];
     let searches = queries.iter().map(|query| (query, query.is_filtered.then_some(filter)));
-    for (length, recall) in
+    for (length, (recall, _)) in
         lengths.iter().zip(measure_recalls(node, searches, &lengths.map(|length| (ranking, length))))
     {
         print!("recall@{length} {recall:.4}  ");
@@ -85,7 +88,8 @@ pub fn print_recall_table(node: &Node, queries: &[Query]) {
     println!("recall@10 by window/nodes: {}", names.join(" "));
     for (name, filter) in &filters {
         let searches = queries.iter().map(|query| (query, filter.as_ref()));
-        let recalls = measure_recalls(node, searches, &TABLE_RANKINGS.map(|ranking| (ranking, 10)));
-        println!("filter {name:<12} {recalls:.3?}");
+        let (recalls, costs): (Vec<_>, Vec<_>) =
+            measure_recalls(node, searches, &TABLE_RANKINGS.map(|ranking| (ranking, 10))).into_iter().unzip();
+        println!("filter {name:<12} {recalls:.3?}, blocks and byte rows {costs:?}");
     }
 }

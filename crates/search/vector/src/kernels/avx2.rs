@@ -8,7 +8,8 @@ use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables, get_query_word,
+    BlockSelection, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
+    get_query_word,
 };
 
 const LANES: usize = 8;
@@ -54,6 +55,20 @@ pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mu
 pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
     // SAFETY: this function requires the same target features.
     unsafe { simd::select_candidates::<Avx2>(input, minimum, limit, output) }
+}
+
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+pub(super) fn select_blocks(selection: &BlockSelection<'_>, output: &mut Candidates) {
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::select_blocks::<Avx2>(selection, output) }
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub(super) fn find_max_level(levels: &LaneBytes) -> u8 {
+    let [first, second]: [__m128i; 2] = cast(*levels);
+    let complements = _mm_xor_si128(_mm_max_epu8(first, second), _mm_set1_epi8(-1));
+    !_mm_cvtsi128_si32(_mm_minpos_epu16(_mm_min_epu8(complements, _mm_srli_epi16::<8>(complements)))) as u8
 }
 
 #[inline]

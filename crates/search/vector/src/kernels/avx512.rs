@@ -5,11 +5,13 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 use smallvec::SmallVec;
 
+pub(super) use super::avx2::find_max_level;
 use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables, get_query_word,
+    BlockSelection, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
+    get_query_word,
 };
 
 pub(super) fn is_supported() -> bool {
@@ -52,6 +54,12 @@ pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mu
 pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
     // SAFETY: this function requires the same target features.
     unsafe { simd::select_candidates::<Avx512>(input, minimum, limit, output) }
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vnni,avx512vpopcntdq,bmi1,bmi2,popcnt")]
+pub(super) fn select_blocks(selection: &BlockSelection<'_>, output: &mut Candidates) {
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::select_blocks::<Avx512>(selection, output) }
 }
 
 #[inline]

@@ -11,6 +11,7 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod blocks;
 mod candidates;
 #[cfg(target_arch = "aarch64")]
 mod neon;
@@ -26,6 +27,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::OnceLock;
 
+pub(crate) use blocks::{BlockSelection, BlockShape};
 pub(crate) use candidates::Candidates;
 use raftsearch_blockfile::prefetch;
 pub(crate) use signs::{LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables, pack_bits};
@@ -278,6 +280,17 @@ impl InstructionSet {
     #[inline(always)]
     pub(crate) fn compare_levels(self, levels: &LaneBytes, minimum: u8) -> u32 {
         dispatch!(self, compare_levels(levels, minimum))
+    }
+
+    /// Returns the highest of `levels`.
+    #[inline(always)]
+    pub(crate) fn find_max_level(self, levels: &LaneBytes) -> u8 {
+        dispatch!(self, find_max_level(levels))
+    }
+
+    /// Appends the mean scores and the positions of the selected blocks to `output`.
+    pub(crate) fn select_blocks(self, selection: &BlockSelection<'_>, output: &mut Candidates) {
+        dispatch!(self, select_blocks(selection, output))
     }
 
     /// Returns the dot products of each of `queries` with the codes of one `block` of centroids.

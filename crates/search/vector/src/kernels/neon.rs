@@ -8,7 +8,8 @@ use super::candidates::Appender;
 use super::signs::SignSlice;
 use super::simd::{self, BlockOperations, Positions, Products, Scores};
 use super::{
-    Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables, get_query_word,
+    BlockSelection, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, ScoreFormula, SignTables,
+    get_query_word,
 };
 
 const LANES: usize = 4;
@@ -50,6 +51,19 @@ pub(super) fn scan_codes<const BITS: usize>(scan: &CodeScan<'_>, candidates: &mu
 pub(super) fn select_candidates(input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
     // SAFETY: this function requires the same target features.
     unsafe { simd::select_candidates::<Neon>(input, minimum, limit, output) }
+}
+
+#[target_feature(enable = "neon")]
+pub(super) fn select_blocks(selection: &BlockSelection<'_>, output: &mut Candidates) {
+    // SAFETY: this function requires the same target features.
+    unsafe { simd::select_blocks::<Neon>(selection, output) }
+}
+
+#[inline]
+#[target_feature(enable = "neon")]
+pub(super) fn find_max_level(levels: &LaneBytes) -> u8 {
+    let [first, second]: [uint8x16_t; 2] = cast(*levels);
+    vmaxvq_u8(vmaxq_u8(first, second))
 }
 
 #[inline]

@@ -3,7 +3,9 @@
 use std::array;
 
 use super::signs::SignSlice;
-use super::{BLOCK_ROWS, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, SignTables};
+use super::{
+    BLOCK_ROWS, BlockSelection, Candidates, CodeScan, LaneBytes, Line, QuerySlice, SLICE_DIMENSIONS, SignTables,
+};
 
 pub(super) fn vectorize<T>(function: impl FnOnce() -> T) -> T {
     function()
@@ -36,6 +38,20 @@ pub(super) fn sum_entries(signs: &SignSlice, [low_tables, high_tables]: &SignTab
 #[inline(never)]
 pub(super) fn compare_levels(levels: &LaneBytes, minimum: u8) -> u32 {
     levels.iter().rev().fold(0, |mask, &level| mask << 1 | u32::from(level >= minimum))
+}
+
+pub(super) fn find_max_level(levels: &LaneBytes) -> u8 {
+    levels.iter().copied().fold(0, u8::max)
+}
+
+pub(super) fn select_blocks(selection: &BlockSelection<'_>, output: &mut Candidates) {
+    for (group, start) in (0..selection.block_count).step_by(BLOCK_ROWS).enumerate() {
+        let [means, priorities] = selection.compute_scores(group);
+        for lane in (0..BLOCK_ROWS.min(selection.block_count - start)).filter(|&it| priorities[it] >= selection.minimum)
+        {
+            output.push(means[lane], selection.first_block + (start + lane) as u32);
+        }
+    }
 }
 
 pub(super) fn multiply_centroids<const COUNT: usize>(

@@ -5,8 +5,10 @@
 
 use std::mem::MaybeUninit;
 
+use raftsearch_blockfile::prefetch;
+
 use super::candidates::Appender;
-use super::{BLOCK_ROWS, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, map_lanes, scalar};
+use super::{BLOCK_ROWS, BlockSelection, Candidates, CodeScan, Line, MAX_SCAN_BLOCKS, ScoreFormula, map_lanes, scalar};
 
 pub(super) type Products = [i32; BLOCK_ROWS];
 pub(super) type Scores = [f32; BLOCK_ROWS];
@@ -138,4 +140,24 @@ pub(super) unsafe fn select_candidates<T: BlockOperations>(
     }
     drop(appender);
     scalar::select_candidates_from(scores.len() * BLOCK_ROWS, input, minimum, limit, output);
+}
+
+/// # Safety
+/// The CPU supports the instruction set of `T`.
+#[inline(always)]
+pub(super) unsafe fn select_blocks<T: BlockOperations>(selection: &BlockSelection<'_>, output: &mut Candidates) {
+    const PREFETCH_GROUPS: usize = 64;
+    let mut appender = output.create_appender(selection.block_count);
+    let mut positions = map_lanes(|lane| selection.first_block + LANE_INDEXES[lane]);
+    for (group, start) in (0..selection.block_count).step_by(BLOCK_ROWS).enumerate() {
+        prefetch(selection.shapes.as_ptr().wrapping_add(group + PREFETCH_GROUPS));
+        let [means, priorities] = selection.compute_scores(group);
+        let block_mask = !(u32::MAX << BLOCK_ROWS.min(selection.block_count - start)) as u16;
+        // SAFETY: the caller guarantees the instruction set, and the appender has room for every block.
+        unsafe {
+            let mask = T::compare_scores(&priorities, selection.minimum) & block_mask;
+            T::append_masked(&mut appender, mask, &means, &positions);
+        }
+        positions = map_lanes(|lane| positions[lane] + BLOCK_ROWS as u32);
+    }
 }

@@ -31,21 +31,15 @@ pub(crate) fn build_lists(
     has_biases: bool,
     output: &mut Vec<u8>,
 ) -> ListCounts {
-    let row_count = rows.rows.len();
-    let mean_rows = (LIST_ROWS_FACTOR * row_count.isqrt().isqrt()).min(MAX_MEAN_LIST_ROWS);
-    let mut assignments = cluster_rows(instruction_set, rows, mean_rows);
-    let lists = split_clusters(&mut assignments, mean_rows);
-    let mut encoder = ListEncoder::new(rows, &lists, has_biases);
     let mut calibration = Calibration::new(rows, metric, has_biases);
-    instruction_set.vectorize(
+    let EncodedLists { mut header, centroids, gains, radii, biases, details, signs, penalties, records } = encode_lists(
+        instruction_set,
+        rows,
+        compute_mean_list_rows(rows.rows.len()),
+        has_biases,
         #[inline(always)]
-        || {
-            for (list, members) in lists.iter().enumerate() {
-                encoder.encode_list(list, members, &mut calibration);
-            }
-        },
+        |index, location, _, offset| calibration.add_row(index, location, offset),
     );
-    let ListEncoder { mut header, centroids, gains, radii, biases, details, signs, penalties, records, .. } = encoder;
     let directory =
         BlockDirectory { header: &header, centroids: &centroids.lines, gains: &gains, radii: &radii, biases: &biases };
     header.shares = instruction_set.vectorize(
@@ -66,7 +60,34 @@ pub(crate) fn build_lists(
         output.extend_from_slice(part);
         output.resize(output.len().next_multiple_of(LINE_BYTES), 0);
     }
-    ListCounts { list_count: lists.len() as u32, block_count: gains.len() as u32 }
+    ListCounts { list_count: header.layer_lengths[0], block_count: gains.len() as u32 }
+}
+
+pub(crate) fn compute_mean_list_rows(row_count: usize) -> usize {
+    (LIST_ROWS_FACTOR * row_count.isqrt().isqrt()).min(MAX_MEAN_LIST_ROWS)
+}
+
+/// Clusters `rows` into lists of `mean_rows` on average. Calls `visit_row` with the index of each row, its location, its
+/// lane in the block and its offset.
+pub(crate) fn encode_lists(
+    instruction_set: InstructionSet,
+    rows: &ByteRows,
+    mean_rows: usize,
+    has_biases: bool,
+    mut visit_row: impl FnMut(usize, RowLocation, usize, &[f32]),
+) -> EncodedLists {
+    let mut assignments = cluster_rows(instruction_set, rows, mean_rows);
+    let lists = split_clusters(&mut assignments, mean_rows);
+    let mut encoder = ListEncoder::new(rows, &lists, has_biases);
+    instruction_set.vectorize(
+        #[inline(always)]
+        || {
+            for (list, members) in lists.iter().enumerate() {
+                encoder.encode_list(list, members, &mut visit_row);
+            }
+        },
+    );
+    encoder.lists
 }
 
 /// Returns lists of at most twice `mean_rows` rows, rounded up to whole blocks, by descending length.
@@ -94,17 +115,22 @@ struct Projection {
 }
 
 /// The parts of the lists, as the module describes them.
+#[derive(Default)]
+pub(crate) struct EncodedLists {
+    pub header: ListHeader,
+    pub centroids: CentroidCodes,
+    pub gains: Vec<BFloat16>,
+    pub radii: Vec<BFloat16>,
+    pub biases: Vec<BFloat16>,
+    pub details: Vec<BlockDetails>,
+    pub signs: Vec<SignSlice>,
+    pub penalties: Vec<LaneBytes>,
+    records: Vec<u32>,
+}
+
 struct ListEncoder<'a> {
     source: &'a ByteRows,
-    header: ListHeader,
-    centroids: CentroidCodes,
-    gains: Vec<BFloat16>,
-    radii: Vec<BFloat16>,
-    biases: Vec<BFloat16>,
-    details: Vec<BlockDetails>,
-    signs: Vec<SignSlice>,
-    penalties: Vec<LaneBytes>,
-    records: Vec<u32>,
+    lists: EncodedLists,
     /// Scratch space: the current centroid in steps of its code, one vector, and the offsets of one block.
     centroid: Vec<f32>,
     vector: Vec<f32>,
@@ -117,8 +143,7 @@ impl<'a> ListEncoder<'a> {
         let header = ListHeader { layer_lengths: std::array::from_fn(count_blocks), ..Zeroable::zeroed() };
         let block_count = header.layer_lengths.iter().sum::<u32>() as usize;
         let biased_count = if has_biases { block_count } else { 0 };
-        Self {
-            source,
+        let lists = EncodedLists {
             header,
             centroids: CentroidCodes::new(source.length, lists.len()),
             gains: vec![Zeroable::zeroed(); block_count],
@@ -128,6 +153,10 @@ impl<'a> ListEncoder<'a> {
             signs: vec![Zeroable::zeroed(); block_count * source.length / SLICE_DIMENSIONS],
             penalties: vec![Zeroable::zeroed(); biased_count],
             records: vec![PADDING_ROW; block_count * SIGN_BLOCK_ROWS * count_record_words(source.length)],
+        };
+        Self {
+            source,
+            lists,
             centroid: vec![0.0; source.length],
             vector: vec![0.0; source.length],
             offsets: vec![0.0; SIGN_BLOCK_ROWS * source.length],
@@ -135,14 +164,19 @@ impl<'a> ListEncoder<'a> {
     }
 
     #[inline(always)]
-    fn encode_list(&mut self, list: usize, members: &[Assignment], calibration: &mut Calibration<'_>) {
+    fn encode_list(
+        &mut self,
+        list: usize,
+        members: &[Assignment],
+        visit_row: &mut impl FnMut(usize, RowLocation, usize, &[f32]),
+    ) {
         let Self { source, centroid, vector, .. } = self;
         members.iter().for_each(|member| source.prefetch_row(member.index as usize));
         centroid.fill(0.0);
         for member in members {
             source.add_residual(member.index as usize, centroid);
         }
-        let step = self.centroids.quantize_centroid(list, centroid).max(f32::MIN_POSITIVE);
+        let step = self.lists.centroids.quantize_centroid(list, centroid).max(f32::MIN_POSITIVE);
         centroid.iter_mut().for_each(|component| *component /= step);
         let squared_norm = compute_squared_norm(centroid).max(1.0);
         let mut projections = Vec::with_capacity(members.len());
@@ -155,15 +189,17 @@ impl<'a> ListEncoder<'a> {
         }
         projections.sort_by(|left, right| right.squared_distance.total_cmp(&left.squared_distance));
         let mut block = list;
-        for (members, layer_length) in projections.chunks(SIGN_BLOCK_ROWS).zip(self.header.layer_lengths) {
+        for (members, layer_length) in projections.chunks(SIGN_BLOCK_ROWS).zip(self.lists.header.layer_lengths) {
             self.compute_offsets(block, members);
             self.encode_offsets(block, members);
-            if !self.biases.is_empty() {
+            if !self.lists.biases.is_empty() {
                 self.encode_biases(block, members);
             }
-            for (member, offset) in members.iter().zip(self.offsets.chunks_exact(self.source.length)) {
+            for (lane, (member, offset)) in
+                members.iter().zip(self.offsets.chunks_exact(self.source.length)).enumerate()
+            {
                 let Assignment { index, cluster, .. } = member.assignment;
-                calibration.add_row(index as usize, RowLocation { cluster, block: block as u32 }, offset);
+                visit_row(index as usize, RowLocation { cluster, block: block as u32 }, lane, offset);
             }
             block += layer_length as usize;
         }
@@ -175,8 +211,8 @@ impl<'a> ListEncoder<'a> {
         let Self { source, centroid, vector: offset_sum, offsets, .. } = self;
         let row_count = members.len() as f64;
         let mean_gain = members.iter().map(|member| member.gain).sum::<f64>() / row_count;
-        self.gains[block] = BFloat16::round_toward_zero(mean_gain as f32);
-        let (gain, mut squared_radius) = (self.gains[block].to_f32(), 0f64);
+        self.lists.gains[block] = BFloat16::round_toward_zero(mean_gain as f32);
+        let (gain, mut squared_radius) = (self.lists.gains[block].to_f32(), 0f64);
         offset_sum.fill(0.0);
         for (member, offset) in members.iter().zip(offsets.chunks_exact_mut(source.length)) {
             offset.iter_mut().zip(&*centroid).for_each(|(offset, centroid)| *offset = -gain * centroid);
@@ -184,25 +220,25 @@ impl<'a> ListEncoder<'a> {
             offset_sum.iter_mut().zip(&*offset).for_each(|(sum, offset)| *sum += offset);
             squared_radius = squared_radius.max(compute_squared_norm(offset));
         }
-        self.radii[block] = BFloat16::round_away_from_zero(squared_radius.sqrt() as f32);
+        self.lists.radii[block] = BFloat16::round_away_from_zero(squared_radius.sqrt() as f32);
         // The mean of n unrelated offsets holds 1/n of their squared norm.
         let coherence = (compute_squared_norm(offset_sum) / squared_radius - row_count) / (row_count * row_count);
-        self.details[block].coherence = (255.0 * coherence) as u8;
-        self.details[block].row_count = members.len() as u8;
+        self.lists.details[block].coherence = (255.0 * coherence) as u8;
+        self.lists.details[block].row_count = members.len() as u8;
     }
 
     /// Sets the signs and the records of `block`.
     #[inline(always)]
     fn encode_offsets(&mut self, block: usize, members: &[Projection]) {
         let (length, record_words) = (self.source.length, count_record_words(self.source.length));
-        let boundary = LOW_BIT_BOUNDARY * self.radii[block].to_f32() / (length as f32).sqrt();
+        let boundary = LOW_BIT_BOUNDARY * self.lists.radii[block].to_f32() / (length as f32).sqrt();
         for (lane, (member, offset)) in members.iter().zip(self.offsets.chunks_exact(length)).enumerate() {
             let slices = offset.as_chunks::<SLICE_DIMENSIONS>().0;
-            for (columns, slice) in self.signs[block * slices.len()..].iter_mut().zip(slices) {
+            for (columns, slice) in self.lists.signs[block * slices.len()..].iter_mut().zip(slices) {
                 let signs = pack_bits(slice, |component| component > 0.0).to_le_bytes();
                 columns.iter_mut().zip(signs).for_each(|(column, signs)| column[lane] = signs);
             }
-            let record = &mut self.records[(block * SIGN_BLOCK_ROWS + lane) * record_words..][..record_words];
+            let record = &mut self.lists.records[(block * SIGN_BLOCK_ROWS + lane) * record_words..][..record_words];
             record[0] = self.source.rows[member.assignment.index as usize];
             for (words, slice) in record[1..].as_chunks_mut::<2>().0.iter_mut().zip(slices) {
                 let is_set = |component: f32| component > if component > 0.0 { boundary } else { -boundary };
@@ -219,9 +255,9 @@ impl<'a> ListEncoder<'a> {
         let max_bias = BFloat16::round_toward_zero(biases.clone().fold(f32::MIN, f32::max));
         let penalties = biases.map(|bias| max_bias.to_f32() - bias);
         let step = BFloat16::round_away_from_zero(penalties.clone().fold(f32::MIN_POSITIVE, f32::max) / 255.0);
-        for (byte, penalty) in self.penalties[block].iter_mut().zip(penalties) {
+        for (byte, penalty) in self.lists.penalties[block].iter_mut().zip(penalties) {
             *byte = (penalty / step.to_f32()) as u8;
         }
-        (self.biases[block], self.details[block].penalty_step) = (max_bias, step);
+        (self.lists.biases[block], self.lists.details[block].penalty_step) = (max_bias, step);
     }
 }

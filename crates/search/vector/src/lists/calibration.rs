@@ -40,7 +40,7 @@ const EXTRAPOLATED_LEVELS: usize = 4;
 const MIN_HALVING_RATIO: f32 = 0.85;
 
 /// For each level, the share of the blocks that reaches each of the two recalls.
-#[derive(Clone, Copy, Pod, Zeroable)]
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct ShareTable {
     promised: [f32; LEVEL_COUNT],
@@ -85,7 +85,7 @@ fn interpolate_share(shares: &[f32; LEVEL_COUNT], rank: f32) -> f32 {
 }
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct RowLocation {
+pub(crate) struct RowLocation {
     pub cluster: u32,
     pub block: u32,
 }

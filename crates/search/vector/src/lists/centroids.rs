@@ -11,7 +11,8 @@ pub(crate) const CENTROID_MEAN: f32 = 7.5;
 const NORMAL_STEP: f64 = 0.335;
 
 /// The codes of a number of centroids.
-pub(super) struct CentroidCodes {
+#[derive(Default)]
+pub(crate) struct CentroidCodes {
     pub lines: Vec<Line>,
     pub block_lines: usize,
 }

@@ -28,11 +28,11 @@ const SAMPLE_STRIDE: u32 = 0x9e37_79b9;
 
 /// The rows of one tenant that have a vector.
 pub(crate) struct ByteRows {
-    pub(super) length: usize,
+    pub length: usize,
     bytes: Vec<u8>,
-    pub(super) norms: Vec<f32>,
+    pub norms: Vec<f32>,
     /// The row of each, counted from the tenant's first row.
-    pub(super) rows: Vec<u32>,
+    pub rows: Vec<u32>,
 }
 
 impl ByteRows {
@@ -50,7 +50,7 @@ impl ByteRows {
     }
 
     #[inline(always)]
-    pub(super) fn prefetch_row(&self, index: usize) {
+    pub fn prefetch_row(&self, index: usize) {
         self.get_bytes(index).iter().step_by(LINE_BYTES).for_each(|byte| prefetch(byte));
         prefetch(&self.bytes[(index + 1) * self.length - 1]);
         prefetch(&self.norms[index]);
@@ -59,7 +59,7 @@ impl ByteRows {
 
     /// Adds the rotated residual at `index` to `sums`.
     #[inline(always)]
-    pub(super) fn add_residual(&self, index: usize, sums: &mut [f32]) {
+    pub fn add_residual(&self, index: usize, sums: &mut [f32]) {
         let step = self.get_step(index);
         for (sum, &byte) in sums.iter_mut().zip(self.get_bytes(index)) {
             *sum += f32::from((byte ^ BYTE_BIAS) as i8) * step;
@@ -68,7 +68,7 @@ impl ByteRows {
 
     /// Calls `visit` with the products of each row at `indexes` and all of `codes`.
     #[inline(always)]
-    pub(super) fn visit_products(
+    pub fn visit_products(
         &self,
         instruction_set: InstructionSet,
         indexes: &[u32],
@@ -108,7 +108,7 @@ impl ByteRows {
     }
 
     #[inline(always)]
-    fn get_bytes(&self, index: usize) -> &[u8] {
+    pub fn get_bytes(&self, index: usize) -> &[u8] {
         &self.bytes[index * self.length..][..self.length]
     }
 
@@ -120,7 +120,7 @@ impl ByteRows {
 
 /// The integer products of one row with the codes of some centroids.
 #[derive(Clone, Copy)]
-pub(super) struct RowProducts<'a> {
+pub(crate) struct RowProducts<'a> {
     /// The index in the [`ByteRows`].
     pub index: u32,
     pub products: &'a [i32],

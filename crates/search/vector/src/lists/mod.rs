@@ -27,9 +27,11 @@ mod centroids;
 mod clustering;
 mod priorities;
 
-pub(crate) use builder::build_lists;
+pub(crate) use builder::{EncodedLists, build_lists, compute_mean_list_rows, encode_lists};
 use bytemuck::{Pod, Zeroable, cast_slice};
+pub(crate) use calibration::RowLocation;
 use calibration::ShareTable;
+pub(crate) use centroids::CentroidCodes;
 pub(crate) use clustering::ByteRows;
 pub(crate) use priorities::{CentroidQuery, PRIORITY_DEVIATIONS, uses_biases};
 use raftsearch_blockfile::{Corruption, Section};
@@ -42,7 +44,7 @@ use crate::kernels::{
 pub(crate) const MIN_LISTED_VECTORS: usize = 4096;
 
 /// The most blocks of one list.
-const MAX_LIST_BLOCKS: usize = 32;
+pub(crate) const MAX_LIST_BLOCKS: usize = 32;
 
 /// The row of a lane that has none.
 const PADDING_ROW: u32 = u32::MAX;
@@ -84,7 +86,7 @@ fn count_record_words(padded_dimensions: usize) -> usize {
 pub(crate) struct BFloat16(u16);
 
 impl BFloat16 {
-    fn round_toward_zero(value: f32) -> Self {
+    pub fn round_toward_zero(value: f32) -> Self {
         Self((value.to_bits() >> 16) as u16)
     }
 
@@ -99,11 +101,11 @@ impl BFloat16 {
     }
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct ListHeader {
     /// The number of blocks in each layer.
-    layer_lengths: [u32; MAX_LIST_BLOCKS],
+    pub layer_lengths: [u32; MAX_LIST_BLOCKS],
     pub shares: ShareTable,
 }
 
@@ -156,7 +158,7 @@ impl ListCounts {
 #[derive(Clone, Copy)]
 pub(crate) struct BlockDirectory<'a> {
     pub header: &'a ListHeader,
-    centroids: &'a [Line],
+    pub centroids: &'a [Line],
     gains: &'a [BFloat16],
     pub radii: &'a [BFloat16],
     biases: &'a [BFloat16],
@@ -202,12 +204,6 @@ impl<'a> Lists<'a> {
             penalties: cast_slice(penalties),
             records: cast_slice(records),
         })
-    }
-
-    /// Iterates over the row of each lane.
-    pub fn iterate_lane_rows(&self) -> impl Iterator<Item = u32> {
-        let record_words = self.records.len().checked_div(self.details.len() * SIGN_BLOCK_ROWS);
-        self.records.iter().step_by(record_words.unwrap_or(1)).copied()
     }
 
     /// Returns the row and the low bits of each lane, which take `WORDS` words.

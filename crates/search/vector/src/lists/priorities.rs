@@ -7,7 +7,7 @@ use super::centroids::CENTROID_MEAN;
 use super::{BlockDirectory, ListHeader};
 use crate::encoding::{get_max_magnitude, quantize_slices};
 use crate::kernels::{
-    BLOCK_ROWS, InstructionSet, LINE_BYTES, MAX_CENTROID_QUERY_MAGNITUDE, QuerySlice, SLICE_DIMENSIONS,
+    BLOCK_ROWS, InstructionSet, LINE_BYTES, Line, MAX_CENTROID_QUERY_MAGNITUDE, QuerySlice, SLICE_DIMENSIONS,
     count_centroid_lines, map_lanes,
 };
 use crate::space::compute_squared_norm;
@@ -46,6 +46,26 @@ impl CentroidQuery {
         let deviation = (compute_squared_norm(query) / query.len() as f64).sqrt() as f32;
         Self { slices, step, product_offset: CENTROID_MEAN * component_sum as f32, deviation }
     }
+
+    /// Replaces `list_scores` by the product of the query with each of `centroids`.
+    #[inline(always)]
+    pub fn compute_list_scores(
+        &self,
+        instruction_set: InstructionSet,
+        centroids: &[Line],
+        list_scores: &mut Vec<[f32; BLOCK_ROWS]>,
+    ) {
+        let block_lines = count_centroid_lines(self.slices.len() * SLICE_DIMENSIONS);
+        let mut later_lines = centroids.iter().skip(PREFETCH_LINES);
+        list_scores.resize(centroids.len() / block_lines, [0.0; BLOCK_ROWS]);
+        for (codes, scores) in centroids.chunks_exact(block_lines).zip(&mut *list_scores) {
+            for line in later_lines.by_ref().take(block_lines) {
+                prefetch(line);
+            }
+            let [products] = instruction_set.multiply_centroids(codes, [&self.slices]);
+            *scores = map_lanes(|lane| (products[lane] as f32 - self.product_offset) * self.step);
+        }
+    }
 }
 
 impl BlockDirectory<'_> {
@@ -69,28 +89,8 @@ impl BlockDirectory<'_> {
         list_scores: &mut Vec<[f32; BLOCK_ROWS]>,
         priorities: &mut [f32],
     ) {
-        self.compute_list_scores(instruction_set, query, list_scores);
+        query.compute_list_scores(instruction_set, self.centroids, list_scores);
         self.compute_strided_priorities(query, uses_biases, list_scores.as_flattened(), 0, 1, priorities);
-    }
-
-    /// Replaces `list_scores` by the product of `query` with each centroid.
-    #[inline(always)]
-    pub fn compute_list_scores(
-        &self,
-        instruction_set: InstructionSet,
-        query: &CentroidQuery,
-        list_scores: &mut Vec<[f32; BLOCK_ROWS]>,
-    ) {
-        let block_lines = count_centroid_lines(query.slices.len() * SLICE_DIMENSIONS);
-        let mut later_lines = self.centroids.iter().skip(PREFETCH_LINES);
-        list_scores.resize(self.centroids.len() / block_lines, [0.0; BLOCK_ROWS]);
-        for (codes, scores) in self.centroids.chunks_exact(block_lines).zip(&mut *list_scores) {
-            for line in later_lines.by_ref().take(block_lines) {
-                prefetch(line);
-            }
-            let [products] = instruction_set.multiply_centroids(codes, [&query.slices]);
-            *scores = map_lanes(|lane| (products[lane] as f32 - query.product_offset) * query.step);
-        }
     }
 
     /// Fills `priorities` with those of the blocks `first_block`, `first_block + stride` and so on.

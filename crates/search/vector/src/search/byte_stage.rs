@@ -137,9 +137,14 @@ impl<'a> ByteStage<'a> {
     /// Adds a row by an `estimate` whose error has the standard `deviation`.
     #[inline]
     pub fn push_estimate(&mut self, source: &Source<'a>, row: u32, estimate: f32, deviation: f32) {
-        let reference = RowReference { source: source.tag, source_index: source.index, row };
-        self.survivors.push((estimate + CODE_MARGIN * deviation, reference));
-        self.lower_bounds.push(estimate);
+        self.push_bounds(source, row, estimate, estimate + CODE_MARGIN * deviation);
+    }
+
+    /// Adds a row whose bounds are known.
+    #[inline]
+    pub fn push_bounds(&mut self, source: &Source<'a>, row: u32, lower_bound: f32, upper_bound: f32) {
+        self.survivors.push((upper_bound, RowReference { source: source.tag, source_index: source.index, row }));
+        self.lower_bounds.push(lower_bound);
         if self.survivors.len() >= self.prune_length {
             self.raise_threshold();
         }

@@ -4,7 +4,7 @@ use raftsearch_blockfile::{ReadScope, load_in_batches};
 use raftsearch_runtime::should_stop;
 
 use super::source::{Source, SourceCorruption};
-use super::{BATCH_BYTES, RowFilter, VectorHit, VectorReader, prefetch_slice};
+use super::{BATCH_BYTES, RowFilter, VectorHit, prefetch_slice};
 use crate::space::{VectorSpace, compute_score, compute_squared_norm};
 
 const MAX_BATCH_LENGTH: usize = 64;
@@ -29,8 +29,6 @@ pub(super) struct ExactStage<'a> {
     /// The number of hits at which the worst are removed.
     prune_length: usize,
     pub row_filter: Option<RowFilter<'a>>,
-    /// The index and the reader of each source that is a copy.
-    pub vector_readers: Vec<(u32, VectorReader<'a>)>,
     pub row_count: usize,
 }
 
@@ -51,7 +49,6 @@ impl<'a> ExactStage<'a> {
             threshold: f64::NEG_INFINITY,
             prune_length: 2 * limit + 64,
             row_filter: None,
-            vector_readers: Vec::new(),
             row_count: 0,
         }
     }
@@ -75,20 +72,12 @@ impl<'a> ExactStage<'a> {
         for chunk in candidates.chunks(chunk_length).take_while(|_| !should_stop(0)) {
             let iterate_rows = || chunk.iter().map(&locate_row);
             ReadScope::run_step(|| {
-                load_in_batches(|| iterate_rows().for_each(|(source, row)| _ = self.read_vector(&source, row)));
+                load_in_batches(|| iterate_rows().for_each(|(source, row)| _ = source.read_stored_vector(row)));
                 iterate_rows().try_for_each(|(source, row)| self.push_row(&source, row))?;
                 self.score_batch()
             })?;
         }
         Ok(())
-    }
-
-    #[inline(always)]
-    fn read_vector(&self, source: &Source<'a>, row: u32) -> Result<&'a [u8], SourceCorruption> {
-        match self.vector_readers.iter().find(|(index, _)| *index == source.index) {
-            Some((_, read_vector)) => source.tag_error(read_vector(row)),
-            None => source.read_stored_vector(row),
-        }
     }
 
     /// Returns the best `limit` hits and all that tie with the last of them.
@@ -117,7 +106,7 @@ impl<'a> ExactStage<'a> {
     fn read_and_score_batch(&mut self) -> Result<(), SourceCorruption> {
         let mut stored_vectors: [&[u8]; MAX_BATCH_LENGTH] = [&[]; _];
         for ((source, row), stored_vector) in self.batch.iter().zip(&mut stored_vectors) {
-            *stored_vector = self.read_vector(source, *row)?;
+            *stored_vector = source.read_stored_vector(*row)?;
             prefetch_slice(stored_vector);
         }
         self.row_count += self.batch.len();

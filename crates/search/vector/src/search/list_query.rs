@@ -35,6 +35,16 @@ impl ListQuery {
     /// `query` is s.
     #[inline(always)]
     pub fn new(query: &[f32]) -> Self {
+        Self::with_low_slices(query, count_low_slices(query.len()))
+    }
+
+    #[inline(always)]
+    pub fn without_low_bits(query: &[f32]) -> Self {
+        Self::with_low_slices(query, 0)
+    }
+
+    #[inline(always)]
+    fn with_low_slices(query: &[f32], low_slice_count: usize) -> Self {
         let (max_magnitude, root_length) = (get_max_magnitude(query), (query.len() as f32).sqrt());
         let value_slices = query.as_chunks::<SLICE_DIMENSIONS>().0;
         let max_slice_sum = value_slices.iter().fold(0.0, |max, values| sum_magnitudes(values).max(max));
@@ -56,7 +66,7 @@ impl ListQuery {
         }
 
         let (mut slices, mut planes) = (Vec::new(), Vec::new());
-        let low_values = value_slices[..count_low_slices(query.len())].as_flattened();
+        let low_values = value_slices[..low_slice_count].as_flattened();
         let (step, plane_sum) = quantize_slices(low_values, max_magnitude, (1 << (PLANE_COUNT - 1)) - 1, &mut slices);
         planes.resize(slices.len(), [0; PLANE_COUNT]);
         for (planes, slice) in planes.iter_mut().zip(&slices) {

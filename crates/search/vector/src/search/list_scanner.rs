@@ -29,7 +29,7 @@ const MAX_UNTIERED_BLOCKS: usize = 2048;
 const TIER_SHARES: [f32; 2] = [0.125, 0.4];
 
 /// The additional margin of a block whose rows all have the same offset, in standard deviations of the scores.
-const COMMON_ERROR: f32 = 2.0;
+pub(super) const COMMON_ERROR: f32 = 2.0;
 
 pub(super) struct ListScanner {
     instruction_set: InstructionSet,
@@ -77,7 +77,7 @@ impl ListScanner {
         instruction_set.specialize(
             #[inline(always)]
             |instruction_set| {
-                directory.compute_list_scores(instruction_set, query, list_scores);
+                query.compute_list_scores(instruction_set, directory.centroids, list_scores);
                 let (list_scores, stride) = (list_scores.as_flattened(), compute_sample_stride(count));
                 let mut sample = vec![0.0; block_count.div_ceil(stride)];
                 // Only a constant stride is vectorized.
@@ -161,16 +161,10 @@ impl ListScanner {
     /// Appends everything but the levels of the selected blocks at `indexes`.
     #[inline(always)]
     fn append_formulas(&mut self, range: &ListedRange<'_>, query: &ListQuery, indexes: Range<usize>) {
-        let ScannedBlocks {
-            levels, offsets, weights, list_blocks, remaining_lanes, matching_lanes, range_ends, ..
-        } = &mut self.blocks;
+        let ScannedBlocks { levels, offsets, weights, list_blocks, remaining_lanes, range_ends, .. } = &mut self.blocks;
         let (start, blocks, lists) = (offsets.len(), &self.selected.get_positions()[indexes.clone()], range.lists);
         list_blocks.extend_from_slice(blocks);
         range_ends.push(levels.len());
-        match range.rows.mask.lanes {
-            [] => matching_lanes.resize(levels.len(), u32::MAX),
-            lanes => matching_lanes.extend(blocks.iter().map(|&block| lanes[block as usize])),
-        }
         // The outputs first receive the gathered inputs, so that the arithmetic can be vectorized.
         offsets.extend_from_slice(&self.selected.get_scores()[indexes]);
         weights.extend(blocks.iter().map(|&block| lists.directory.radii[block as usize].to_f32()));
@@ -193,13 +187,19 @@ impl ListScanner {
     fn apply_penalties(&mut self, range: &ListedRange<'_>, start: usize) {
         let ScannedBlocks { levels, weights, list_blocks, .. } = &mut self.blocks;
         for ((levels, weight), &block) in levels[start..].iter_mut().zip(&weights[start..]).zip(&list_blocks[start..]) {
-            let factor = u32::from((256.0 * range.lists.details[block as usize].penalty_step.to_f32() / weight) as u16);
-            let penalties = range.lists.penalties[block as usize];
-            for (level, &penalty) in levels.iter_mut().zip(&penalties) {
-                let decrement = (((u32::from(penalty) << 8) * factor) >> 16) as u16;
-                *level = u16::from(*level).saturating_sub(decrement) as u8;
-            }
+            let step = range.lists.details[block as usize].penalty_step.to_f32();
+            apply_penalties(levels, &range.lists.penalties[block as usize], step, *weight);
         }
+    }
+}
+
+/// Lowers `levels`, each of which adds `weight` to a bound, by `penalties`, each of which subtracts `step`.
+#[inline(always)]
+pub(super) fn apply_penalties(levels: &mut LaneBytes, penalties: &LaneBytes, step: f32, weight: f32) {
+    let factor = u32::from((256.0 * step / weight) as u16);
+    for (level, penalty) in levels.iter_mut().zip(*penalties) {
+        let decrement = (((u32::from(penalty) << 8) * factor) >> 16) as u16;
+        *level = u16::from(*level).saturating_sub(decrement) as u8;
     }
 }
 
@@ -220,9 +220,6 @@ fn scan_signs(
     let prefetch_details = |block: u32| {
         prefetch(details.as_ptr().wrapping_add(block as usize));
         prefetch(range.lists.directory.radii.as_ptr().wrapping_add(block as usize));
-        if let Some(lanes) = range.rows.mask.lanes.get(block as usize) {
-            prefetch(lanes);
-        }
         if uses_biases {
             prefetch(penalties.as_ptr().wrapping_add(block as usize));
         }
@@ -249,14 +246,14 @@ fn scan_signs(
 }
 
 #[inline(always)]
-fn prefetch_signs(signs: &SignSlice) {
+pub(super) fn prefetch_signs(signs: &SignSlice) {
     prefetch_lines(signs, size_of::<SignSlice>() / LINE_BYTES);
 }
 
 /// Returns for each row the rounded mean of its slices' sums of table entries. Prefetches `later_signs` at the same
 /// pace.
 #[inline(always)]
-fn compute_levels(
+pub(super) fn compute_levels(
     instruction_set: InstructionSet,
     signs: &[SignSlice],
     tables: &[SignTables],

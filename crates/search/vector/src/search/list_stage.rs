@@ -126,12 +126,7 @@ impl<'a> ListStage<'a> {
             false => rows.mask.estimate_match_count(&rows.rows),
         };
         let query_index = self.queries.len() - 1;
-        let mut range = ListedRange { rows, lists, row_count, match_count, form, query_index, cutoff: f32::INFINITY };
-        if range.is_dense() {
-            // Its share of matches is estimated from the candidates, which a lane mask would change.
-            range.rows.mask.lanes = &[];
-        }
-        self.ranges.push(range);
+        self.ranges.push(ListedRange { rows, lists, row_count, match_count, form, query_index, cutoff: f32::INFINITY });
     }
 
     /// Removes and returns the rows whose codes cost less than their lists.

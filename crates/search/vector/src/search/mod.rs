@@ -16,6 +16,7 @@ mod row_mask;
 mod scanned_blocks;
 mod selection;
 mod source;
+mod tenant_stage;
 mod unscanned_sample;
 
 use std::ops::Range;
@@ -34,12 +35,13 @@ pub use reranking::{DocumentRanking, Estimates, RowEstimate};
 use row_mask::{RowMask, iterate_set_bits, visit_set_bits};
 pub use source::SourceCorruption;
 use source::{Source, Storage};
+use tenant_stage::{RankingShare, TenantStage};
 
-use crate::copy::QuantizedCopy;
-use crate::kernels::{BLOCK_ROWS, LINE_BYTES};
+use crate::kernels::{BLOCK_ROWS, LINE_BYTES, SIGN_BLOCK_ROWS};
 use crate::memtable::MemtableVectors;
 use crate::segment::{GROUP_ROWS, PartitionKind, SegmentVectors};
 use crate::space::VectorSpace;
+use crate::tenant::TenantVectors;
 
 /// The most bytes of rows that are prefetched before they are scored. They must stay in the L1 cache.
 const BATCH_BYTES: usize = 16 << 10;
@@ -57,7 +59,7 @@ pub type RowFilter<'a> = &'a dyn Fn(u32, u32) -> bool;
 /// Returns one bit for the [`RowFilter`] of each of at most 64 rows. Further bits are arbitrary.
 pub type BatchFilter<'a> = &'a dyn Fn(&[(u32, u32)]) -> u64;
 
-/// Returns [`SegmentVectors::read_stored_vector`] of the row that a row of a [`QuantizedCopy`] was built from.
+/// Returns [`SegmentVectors::read_stored_vector`] of the row that a row of [`TenantVectors`] was built from.
 pub type VectorReader<'a> = &'a dyn Fn(u32) -> Result<&'a [u8], Corruption>;
 
 /// A row and its exact score.
@@ -95,6 +97,7 @@ pub struct VectorSearch<'a> {
     /// Whether it is a pass of a [`DocumentRanking`].
     uses_estimates: bool,
     sources: Vec<Source<'a>>,
+    tenant_stage: Option<TenantStage<'a>>,
     list_stage: ListStage<'a>,
     code_stage: CodeStage<'a>,
     /// `None` if every row is scored exactly.
@@ -120,6 +123,7 @@ impl<'a> VectorSearch<'a> {
                     limit,
                     uses_estimates: false,
                     sources: Vec::with_capacity(64),
+                    tenant_stage: None,
                     list_stage: ListStage::new(space, limit),
                     code_stage: CodeStage::new(space, limit),
                     byte_stage: forms.map(|forms| ByteStage::new(&space, forms, limit)),
@@ -185,16 +189,7 @@ impl<'a> VectorSearch<'a> {
         rows: Range<u32>,
         mask: Option<&'a [u64]>,
     ) -> Result<(), SourceCorruption> {
-        self.add_masked_rows(source, segment, RowMask { first_row: rows.start, words: mask, lanes: &[] }, rows)
-    }
-
-    fn add_masked_rows(
-        &mut self,
-        source: u32,
-        segment: &'a SegmentVectors,
-        mask: RowMask<'a>,
-        rows: Range<u32>,
-    ) -> Result<(), SourceCorruption> {
+        let mask = RowMask { first_row: rows.start, words: mask };
         if rows.is_empty() || self.limit == 0 {
             return Ok(());
         }
@@ -223,21 +218,31 @@ impl<'a> VectorSearch<'a> {
         )
     }
 
-    /// Like [`Self::add_segment`]. `read_vector` is called only for rows in `mask`. `lanes` is empty, or a
-    /// lane mask of a superset of them, which saves time and changes no result. See [`crate::RowLanes`].
-    pub fn add_copy(
+    /// Adds the rows of `vectors` that are in `mask`, and whose hits get the tag `source`. A search has at most one such
+    /// source. `read_vector` is called only for rows in `mask`. `lane_mask` is empty, or the
+    /// [lane mask](TenantVectors::count_lane_words) of a superset of them, which saves time and changes no result.
+    ///
+    /// # Panics
+    /// If `mask` has fewer bits than `vectors` has rows.
+    pub fn add_tenant_vectors(
         &mut self,
         source: u32,
-        copy: &'a QuantizedCopy,
-        rows: Range<u32>,
+        vectors: &'a TenantVectors,
         mask: Option<&'a [u64]>,
-        lanes: &'a [u32],
+        lane_mask: &'a [u32],
         read_vector: VectorReader<'a>,
     ) -> Result<(), SourceCorruption> {
-        if !rows.is_empty() {
-            self.exact_stage.vector_readers.push((self.sources.len() as u32, read_vector));
+        if self.limit == 0 {
+            return Ok(());
         }
-        self.add_masked_rows(source, &copy.rows, RowMask { first_row: rows.start, words: mask, lanes }, rows)
+        let source = self.push_source(source, Storage::Tenant(read_vector));
+        let mask = RowMask { first_row: 0, words: mask };
+        if self.byte_stage.is_none() {
+            let rows = 0..vectors.get_arrays().row_lanes.len() as u32;
+            return mask.visit_rows(&rows, |row| self.exact_stage.push_row(&source, row));
+        }
+        self.tenant_stage = Some(TenantStage { source, vectors, mask, lane_mask });
+        Ok(())
     }
 
     /// Adds each row of `memtable` whose bit is set in `mask`. Its hits get the tag `source`.
@@ -263,7 +268,7 @@ impl<'a> VectorSearch<'a> {
                 first_word = mask.iter().rposition(|&word| word != 0).unwrap_or(0);
                 let kind =
                     if self.space.metric == Metric::Cosine { PartitionKind::Unit } else { PartitionKind::Uncentered };
-                let (rows, mask) = (0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask), lanes: &[] });
+                let (rows, mask) = (0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask) });
                 self.space.instruction_set.vectorize(
                     #[inline(always)]
                     || self.add_range(source, rows, kind, 0, mask),
@@ -326,8 +331,13 @@ impl<'a> VectorSearch<'a> {
                 || self.add_range(source, rows, kind, form_index, mask),
             )?;
         }
-        let mut one_bit_code_count = 0;
+        let (mut one_bit_code_count, mut tenant_block_count) = (0, 0);
         if let Some(byte_stage) = &mut self.byte_stage {
+            if let Some(stage) = &self.tenant_stage {
+                let ListStage { window, window_share: share, .. } = self.list_stage;
+                tenant_block_count =
+                    stage.run(self.space, RankingShare { limit: self.limit, window, share }, byte_stage);
+            }
             self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
             let sources = &self.sources;
@@ -338,7 +348,7 @@ impl<'a> VectorSearch<'a> {
         let counters = SearchCounters {
             code_count: self.code_stage.row_count,
             one_bit_code_count,
-            list_row_count: self.list_stage.row_count,
+            list_row_count: self.list_stage.row_count + tenant_block_count * SIGN_BLOCK_ROWS,
             byte_row_count: self.byte_stage.map_or(0, |stage| stage.row_count),
             vector_count: self.exact_stage.row_count,
         };

@@ -107,8 +107,7 @@ impl QueryForms {
     /// Returns the form and the vector s for lists whose rows have the form with `index`, which is 0 or the last.
     #[inline(always)]
     pub fn get_list_form(&self, index: u32) -> (ListForm, &[f32]) {
-        let mut constant = self.bounds[index as usize].byte_upper.constant;
-        let difference = if index == 0 { &self.rotated } else { &self.difference };
+        let (difference, mut constant) = self.get_difference(index);
         let uses_biases = uses_biases(self.metric, compute_squared_norm(difference) as f32);
         if self.metric == Metric::Cosine && !uses_biases {
             // For unit vectors, the function of the score also equals q·r + q·c - 1 = q·r - q·(q - c).
@@ -116,6 +115,12 @@ impl QueryForms {
         }
         let is_centered = uses_biases && index > 0;
         (ListForm { constant, uses_biases, is_centered }, if is_centered { difference } else { &self.rotated })
+    }
+
+    /// Returns the vector s and the constant of the form with `index`, which is 0 or the last.
+    #[inline(always)]
+    pub fn get_difference(&self, index: u32) -> (&[f32], f32) {
+        (if index == 0 { &self.rotated } else { &self.difference }, self.bounds[index as usize].byte_upper.constant)
     }
 
     /// Adds the form for the rotated `center` and returns its index.

@@ -12,8 +12,6 @@ use crate::segment::GROUP_ROWS;
 pub(super) struct RowMask<'a> {
     pub first_row: u32,
     pub words: Option<&'a [u64]>,
-    /// A lane mask of a superset of the matching rows, or nothing. See [`crate::RowLanes`].
-    pub lanes: &'a [u32],
 }
 
 impl RowMask<'_> {

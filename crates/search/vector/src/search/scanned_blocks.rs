@@ -35,8 +35,6 @@ pub(super) struct ScannedBlocks {
     pub list_blocks: Vec<u32>,
     /// The lanes that have a row and have not been taken.
     pub remaining_lanes: Vec<u32>,
-    /// A superset of the lanes whose rows match.
-    pub matching_lanes: Vec<u32>,
     /// For each range, the index after its last block.
     pub range_ends: Vec<usize>,
     /// Scratch space.
@@ -54,7 +52,7 @@ impl ScannedBlocks {
     pub fn clear(&mut self) {
         self.levels.clear();
         [&mut self.offsets, &mut self.weights].into_iter().for_each(Vec::clear);
-        [&mut self.list_blocks, &mut self.remaining_lanes, &mut self.matching_lanes].into_iter().for_each(Vec::clear);
+        [&mut self.list_blocks, &mut self.remaining_lanes].into_iter().for_each(Vec::clear);
         self.range_ends.clear();
     }
 
@@ -103,7 +101,7 @@ impl ScannedBlocks {
     }
 
     /// Replaces `positions` with those of the remaining rows of `blocks` whose bounds reach `cutoff`, in ascending
-    /// order. Returns their number, which includes those that are left out because they cannot match.
+    /// order. Returns their number.
     #[inline(always)]
     pub fn take_rows(
         &mut self,
@@ -124,17 +122,13 @@ impl ScannedBlocks {
             *min_level = round_to_byte(if level < 255.0 { level } else { 255.0 }) as u8;
         }
         let (mut mask_count, mut first_position) = (0, (blocks.start * SIGN_BLOCK_ROWS) as u32);
-        let (mut taken_count, mut position_count) = (0, 0);
-        let lanes = self.remaining_lanes[blocks.clone()].iter_mut().zip(&self.matching_lanes[blocks.clone()]);
-        for ((levels, (remaining_lanes, matching_lanes)), &min_level) in
-            self.levels[blocks].iter().zip(lanes).zip(&*min_levels)
-        {
-            let taken_lanes = instruction_set.compare_levels(levels, min_level) & *remaining_lanes;
-            let mask = taken_lanes & matching_lanes;
-            *remaining_lanes ^= taken_lanes;
+        let mut position_count = 0;
+        let lanes = self.remaining_lanes[blocks.clone()].iter_mut();
+        for ((levels, remaining_lanes), &min_level) in self.levels[blocks].iter().zip(lanes).zip(&*min_levels) {
+            let mask = instruction_set.compare_levels(levels, min_level) & *remaining_lanes;
+            *remaining_lanes ^= mask;
             masks[mask_count] = (first_position, mask);
             mask_count += usize::from(mask != 0);
-            taken_count += taken_lanes.count_ones() as usize;
             position_count += mask.count_ones() as usize;
             first_position += SIGN_BLOCK_ROWS as u32;
         }
@@ -151,6 +145,6 @@ impl ScannedBlocks {
             }
         }
         positions.truncate(position_count);
-        taken_count
+        position_count
     }
 }

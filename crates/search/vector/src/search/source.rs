@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use raftsearch_blockfile::Corruption;
 
+use super::VectorReader;
 use crate::kernels::{BLOCK_ROWS, CodeWidth, Line};
 use crate::memtable::MemtableVectors;
 use crate::segment::SegmentVectors;
@@ -30,6 +31,8 @@ impl std::error::Error for SourceCorruption {}
 pub(super) enum Storage<'a> {
     Segment(&'a SegmentVectors),
     Memtable(&'a MemtableVectors),
+    /// [`crate::TenantVectors`], whose own stage reads everything but the vectors.
+    Tenant(VectorReader<'a>),
 }
 
 /// A segment or memtable of a search. Its methods return references without loading their targets from memory.
@@ -50,6 +53,7 @@ impl<'a> Source<'a> {
         self.tag_error(match self.storage {
             Storage::Segment(segment) => segment.read_stored_vector(row),
             Storage::Memtable(memtable) => memtable.read_stored_vector(row),
+            Storage::Tenant(read_vector) => read_vector(row),
         })
     }
 
@@ -58,6 +62,7 @@ impl<'a> Source<'a> {
         self.tag_error(match self.storage {
             Storage::Segment(segment) => segment.read_byte_row(row),
             Storage::Memtable(memtable) => memtable.read_byte_row(row),
+            Storage::Tenant(_) => unreachable!("a tenant has its own stage"),
         })
     }
 
@@ -67,6 +72,7 @@ impl<'a> Source<'a> {
         self.tag_error(match self.storage {
             Storage::Segment(segment) => segment.read_codes(width, blocks),
             Storage::Memtable(memtable) => memtable.read_codes(width, blocks),
+            Storage::Tenant(_) => unreachable!("a tenant has its own stage"),
         })
     }
 
@@ -76,6 +82,7 @@ impl<'a> Source<'a> {
         self.tag_error(match self.storage {
             Storage::Segment(segment) => segment.read_norms(blocks),
             Storage::Memtable(memtable) => memtable.read_norms(blocks),
+            Storage::Tenant(_) => unreachable!("a tenant has its own stage"),
         })
     }
 

@@ -113,7 +113,7 @@ pub(super) fn encode_metric(space: &VectorSpace) -> u32 {
 /// Returns the size of the byte row and vector of one row.
 #[inline(always)]
 pub(super) fn get_row_bytes(space: &VectorSpace) -> usize {
-    space.padded_dimensions + if space.stores_vectors { space.get_stored_bytes() } else { 0 }
+    space.padded_dimensions + space.get_stored_bytes()
 }
 
 impl VectorSpace {

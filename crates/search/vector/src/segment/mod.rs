@@ -26,3 +26,4 @@ mod writer;
 pub(crate) use format::{GROUP_ROWS, PartitionKind};
 pub use reader::SegmentVectors;
 pub use writer::SegmentVectorsWriter;
+pub(crate) use writer::has_common_mean;

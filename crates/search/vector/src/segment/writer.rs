@@ -30,6 +30,13 @@ struct Moments {
     is_bounded: bool,
 }
 
+/// Returns whether `mean` is worth subtracting from its `vector_count` vectors.
+pub(crate) fn has_common_mean(mean: &[f32], squared_norm_sum: f64, vector_count: usize) -> bool {
+    // The mean of n unrelated vectors holds 1/n of their squared norm.
+    let min_share = MIN_CENTER_SHARE + 2.0 / vector_count.max(1) as f64;
+    compute_squared_norm(mean) * vector_count as f64 > min_share * squared_norm_sum
+}
+
 /// Calls `visit` with each group's share of the `row_count` rows that start at `first_row` of the section.
 fn visit_groups<'a, V: Into<VectorSlice<'a>>, E: From<io::Error> + 'static>(
     space: VectorSpace,
@@ -240,9 +247,7 @@ impl SegmentVectorsWriter {
         self.norms.resize(self.row_count.next_multiple_of(BLOCK_ROWS), ABSENT_COMPONENT);
         self.byte_rows.resize(self.byte_rows.len() + vectors.len() * length, ABSENT_BYTE);
         for (row, vector) in (first_row..).zip(vectors) {
-            if space.stores_vectors {
-                space.append_stored_vector(*vector, &mut self.vectors);
-            }
+            space.append_stored_vector(*vector, &mut self.vectors);
             let Some(vector) = vector.filter(|_| kind != PartitionKind::Exact) else { continue };
             self.residual[space.dimensions..].fill(0.0);
             prepare_vector(space.metric, space.widen_vector(vector, &mut self.widened), &mut self.residual);
@@ -304,10 +309,7 @@ impl SegmentVectorsWriter {
             *sum /= vector_count.max(1) as f64;
             *mean = *sum as f32;
         }
-        // The mean of n unrelated vectors holds 1/n of their squared norm.
-        let min_share = MIN_CENTER_SHARE + 2.0 / vector_count.max(1) as f64;
-        let has_common_mean = compute_squared_norm(prepared) * vector_count as f64 > min_share * squared_norm_sum;
-        match has_common_mean {
+        match has_common_mean(prepared, squared_norm_sum, vector_count) {
             true if vector_count >= MIN_CENTERED_VECTORS => PartitionKind::Centered(self.center_count),
             true => PartitionKind::BytesOnly,
             false if metric == Metric::Cosine && vector_count == row_count => PartitionKind::Unit,

@@ -1,0 +1,299 @@
+//! Selects blocks, scans their signs into one byte per lane, and hands out the lanes by descending bound.
+
+use raftsearch_blockfile::{prefetch, prefetch_slice};
+use raftsearch_runtime::should_stop;
+
+use crate::kernels::{
+    BLOCK_ROWS, BlockSelection, Candidates, InstructionSet, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
+};
+use crate::search::list_query::ListQuery;
+use crate::search::list_scanner::{COMMON_ERROR, apply_penalties, compute_levels, prefetch_signs};
+use crate::search::selection::find_cutoff;
+use crate::tenant::{Arrays, BlockFill, ScoreModel};
+
+/// How far ahead of the scan its blocks are prefetched.
+const PREFETCH_BYTES: usize = 6 << 10;
+
+/// The blocks between two calls of [`should_stop`], and the most whose lanes are handed out at once.
+const STEP_BLOCKS: usize = 512;
+
+/// This many lanes of a mask are extracted without a branch. Few masks have more.
+const UNCONDITIONAL_LANES: usize = 4;
+
+const MAX_BISECTION_STEPS: usize = 10;
+
+/// From index `SIGN_BLOCK_ROWS - n` on, the mask of the first `n` lanes.
+static LANE_MASKS: [LaneBytes; 2] = [[u8::MAX; SIGN_BLOCK_ROWS], [0; SIGN_BLOCK_ROWS]];
+
+/// The bound of a lane is `offset` plus its level divided by `levels_per_unit`.
+#[derive(Clone, Copy)]
+struct ScannedBlock {
+    levels: LaneBytes,
+    offset: f32,
+    levels_per_unit: f32,
+    /// The lanes that have a row and have not been taken.
+    remaining_lanes: u32,
+    /// A superset of the lanes whose rows match.
+    matching_lanes: u32,
+}
+
+impl ScannedBlock {
+    /// Returns the remaining lanes whose bounds reach `cutoff`, or nearly do.
+    #[inline(always)]
+    fn find_lanes(&self, instruction_set: InstructionSet, cutoff: f32) -> u32 {
+        let min_level = ((cutoff - self.offset) * self.levels_per_unit + 0.5) as u8;
+        instruction_set.compare_levels(&self.levels, min_level) & self.remaining_lanes
+    }
+}
+
+pub(super) struct Scanner<'s, 'a> {
+    arrays: &'s Arrays<'a>,
+    lane_mask: &'a [u32],
+    query: ListQuery,
+    /// What a bound adds to the mean score of a block, and to that for each unit of its radius.
+    constant: f32,
+    radius_weight: f32,
+    list_scores: Vec<[f32; BLOCK_ROWS]>,
+    model: Option<ScoreModel>,
+    /// The mean score and the position of each selected block, and the result of its scan.
+    selected: Candidates,
+    scanned: Vec<ScannedBlock>,
+    max_bounds: Vec<f32>,
+    /// The highest bound and the index in `scanned` of the blocks that may have a hit, and of those of the round.
+    pool: Candidates,
+    round: Candidates,
+    /// The blocks of the round whose lanes have been taken.
+    taken_count: usize,
+}
+
+impl<'s, 'a> Scanner<'s, 'a> {
+    /// A score is `constant` plus a bias plus a product with `query`. A bound adds `margin` of its standard deviations.
+    #[inline(always)]
+    pub fn new(
+        instruction_set: InstructionSet,
+        arrays: &'s Arrays<'a>,
+        lane_mask: &'a [u32],
+        query: &[f32],
+        constant: f32,
+        margin: f32,
+    ) -> Self {
+        prefetch_slice(arrays.centroids);
+        prefetch_slice(arrays.list_groups);
+        prefetch_slice(arrays.shapes);
+        prefetch_slice(arrays.biases);
+        let (query, mut list_scores) = (ListQuery::without_low_bits(query), Vec::new());
+        query.centroid_query.compute_list_scores(instruction_set, arrays.centroids, &mut list_scores);
+        let radius_weight = margin * query.centroid_query.deviation - query.zero_level * query.level_step;
+        let (model, selected, scanned, max_bounds, pool, round, taken_count) = Default::default();
+        Self {
+            arrays,
+            lane_mask,
+            query,
+            constant,
+            radius_weight,
+            list_scores,
+            model,
+            selected,
+            scanned,
+            max_bounds,
+            pool,
+            round,
+            taken_count,
+        }
+    }
+
+    pub fn count_blocks(&self) -> usize {
+        self.scanned.len()
+    }
+
+    pub fn has_all_blocks(&self) -> bool {
+        self.selected.len() == self.arrays.fills.len()
+    }
+
+    /// Scans those blocks that it has not scanned yet, and that hold nearly all of the best `rank` rows.
+    #[inline(always)]
+    pub fn scan_blocks(&mut self, instruction_set: InstructionSet, rank: f32) {
+        self.select_blocks(instruction_set, rank);
+        let tables = std::mem::take(&mut self.query.tables);
+        // The constant length lets the compiler keep the tables of one slice in registers.
+        match tables[..] {
+            [slice_tables] => self.scan_selected_blocks(instruction_set, &[slice_tables]),
+            _ => self.scan_selected_blocks(instruction_set, &tables),
+        }
+        self.query.tables = tables;
+        self.pool.clear();
+        self.pool.resize_indexed(self.max_bounds.len()).copy_from_slice(&self.max_bounds);
+    }
+
+    #[inline(always)]
+    fn select_blocks(&mut self, instruction_set: InstructionSet, rank: f32) {
+        let (arrays, deviation) = (self.arrays, self.query.centroid_query.deviation);
+        let (header, mut minimum, mut radius_weight) = (&arrays.headers[0], f32::NEG_INFINITY, 0.0);
+        if let Some((rank, deviations)) = header.calibration.find_limits(rank, arrays.row_lanes.len()) {
+            if self.model.is_none() {
+                self.model = Some(ScoreModel::new(arrays.list_groups, &self.list_scores, deviation));
+            }
+            if let Some(model) = &self.model {
+                (minimum, radius_weight) = (model.predict_score(rank), deviations * deviation);
+            }
+        }
+        let is_first_pass = self.selected.len() == 0;
+        let (output, mut first_block) = (if is_first_pass { &mut self.selected } else { &mut self.round }, 0);
+        output.clear();
+        output.reserve(arrays.fills.len() / 4 + header.layer_lengths[0] as usize + 2 * BLOCK_ROWS);
+        for &block_count in header.layer_lengths.iter().take_while(|&&length| length > 0) {
+            let group_count = (block_count as usize).div_ceil(BLOCK_ROWS);
+            let selection = BlockSelection {
+                first_block,
+                block_count: block_count as usize,
+                list_scores: &self.list_scores,
+                shapes: &arrays.shapes[first_block as usize..].as_chunks().0[..group_count],
+                biases: arrays.biases.get(first_block as usize..).unwrap_or_default().as_chunks().0,
+                radius_weight,
+                minimum,
+            };
+            instruction_set.select_blocks(&selection, output);
+            first_block += block_count;
+        }
+        if !is_first_pass {
+            let mut is_selected = vec![false; arrays.fills.len()];
+            self.selected.get_positions().iter().for_each(|&block| is_selected[block as usize] = true);
+            let blocks = self.round.get_scores().iter().zip(self.round.get_positions());
+            blocks
+                .filter(|(_, block)| !is_selected[**block as usize])
+                .for_each(|(&mean, &block)| self.selected.push(mean, block));
+        }
+    }
+
+    #[inline(always)]
+    fn scan_selected_blocks(&mut self, instruction_set: InstructionSet, tables: &[SignTables]) {
+        let (&Arrays { shapes, fills, penalty_steps, penalties, signs, .. }, lane_mask) = (self.arrays, self.lane_mask);
+        let start = self.scanned.len();
+        let (means, blocks) = (&self.selected.get_scores()[start..], &self.selected.get_positions()[start..]);
+        let get_signs = |block: usize| &signs[block * tables.len()..][..tables.len()];
+        let prefetch_details = |block: usize| {
+            prefetch(fills.as_ptr().wrapping_add(block));
+            prefetch(shapes.as_ptr().wrapping_add(block));
+            if !lane_mask.is_empty() {
+                prefetch(lane_mask.as_ptr().wrapping_add(block));
+            }
+            if !penalties.is_empty() {
+                prefetch(penalties.as_ptr().wrapping_add(block));
+                prefetch(penalty_steps.as_ptr().wrapping_add(block));
+            }
+        };
+        let distance = PREFETCH_BYTES.div_ceil(tables.len() * size_of::<SignSlice>());
+        for &block in blocks.iter().take(distance) {
+            prefetch_details(block as usize);
+            get_signs(block as usize).iter().for_each(prefetch_signs);
+        }
+        let (constant, radius_weight, level_step) = (self.constant, self.radius_weight, self.query.level_step);
+        let coherence_weight = COMMON_ERROR / f32::from(BlockFill::MAX_COHERENCE) * self.query.centroid_query.deviation;
+        // A negative estimate, scaled by the block's radius, would be too low for a row with a shorter offset.
+        let min_level = self.query.zero_level as u8;
+        self.scanned.reserve(blocks.len());
+        self.max_bounds.reserve(blocks.len());
+        for (index, (&mean, &block)) in means.iter().zip(blocks).enumerate() {
+            if index.is_multiple_of(STEP_BLOCKS) && should_stop(STEP_BLOCKS * 20 * tables.len()) {
+                return;
+            }
+            let (block, later_block) = (block as usize, *blocks.get(index + distance).unwrap_or(&block) as usize);
+            prefetch_details(later_block);
+            let mut levels = compute_levels(instruction_set, get_signs(block), tables, get_signs(later_block));
+            let (radius, fill) = (shapes[block].get_radius(), fills[block]);
+            let (weight, row_count) = (radius * level_step, fill.get_row_count());
+            let lane_masks = &LANE_MASKS.as_flattened()[SIGN_BLOCK_ROWS - row_count..][..SIGN_BLOCK_ROWS];
+            for lane in 0..SIGN_BLOCK_ROWS {
+                levels[lane] = levels[lane].max(min_level) & lane_masks[lane];
+            }
+            if let Some(penalties) = penalties.get(block) {
+                apply_penalties(&mut levels, penalties, penalty_steps[block].to_f32(), weight);
+            }
+            let offset =
+                mean + constant + radius * (radius_weight + coherence_weight * f32::from(fill.get_coherence()));
+            self.max_bounds.push(offset + weight * f32::from(instruction_set.find_max_level(&levels)));
+            self.scanned.push(ScannedBlock {
+                levels,
+                offset,
+                levels_per_unit: 1.0 / weight,
+                remaining_lanes: u32::MAX >> (SIGN_BLOCK_ROWS - row_count),
+                matching_lanes: *lane_mask.get(block).unwrap_or(&u32::MAX),
+            });
+        }
+    }
+
+    /// Drops the blocks below `threshold`. Returns the cutoff of the next round: a bound that about `count` of the
+    /// remaining lanes reach, matching or not, or else `threshold`.
+    #[inline(always)]
+    pub fn begin_round(&mut self, instruction_set: InstructionSet, threshold: f32, count: usize) -> f32 {
+        let Self { scanned, pool, round, .. } = self;
+        if threshold > f32::NEG_INFINITY {
+            round.clear();
+            instruction_set.select_candidates(pool, threshold, f32::INFINITY, round);
+            std::mem::swap(pool, round);
+        }
+        let block_cutoff =
+            if pool.len() > count { find_cutoff(pool.get_scores(), count, count / 4) } else { threshold };
+        round.clear();
+        instruction_set.select_candidates(pool, block_cutoff, f32::INFINITY, round);
+        self.taken_count = 0;
+        let (mut low, mut high) = (block_cutoff, f32::NEG_INFINITY);
+        let mut cutoff = low;
+        // In clustered data or in few blocks, the best blocks have many of the best lanes each.
+        for step in 0..if round.len() * SIGN_BLOCK_ROWS > 2 * count { MAX_BISECTION_STEPS } else { 0 } {
+            let mut lane_count = 0;
+            for &index in round.get_positions() {
+                lane_count += scanned[index as usize].find_lanes(instruction_set, cutoff).count_ones() as usize;
+            }
+            if lane_count <= 2 * count && (step == 0 || lane_count >= count) || should_stop(2 * round.len()) {
+                return cutoff;
+            } else if step == 0 {
+                let offsets = round.get_positions().iter().map(|&index| scanned[index as usize].offset);
+                low = if low > f32::NEG_INFINITY { low } else { offsets.fold(f32::MAX, f32::min) };
+                high = round.get_scores().iter().copied().fold(low, f32::max);
+            } else if lane_count < count {
+                high = cutoff;
+            } else {
+                low = cutoff;
+            }
+            cutoff = 0.5 * low + 0.5 * high;
+        }
+        low
+    }
+
+    /// Replaces `lanes` with the next ones of the round that may match, in ascending order within a pass. Returns their
+    /// number, including those that cannot match, or `None` at the end of the round.
+    #[inline(always)]
+    pub fn take_lanes(&mut self, instruction_set: InstructionSet, cutoff: f32, lanes: &mut Vec<u32>) -> Option<usize> {
+        let indexes = self.round.get_positions()[self.taken_count..].chunks(STEP_BLOCKS).next()?;
+        self.taken_count += indexes.len();
+        if should_stop(20 * indexes.len()) {
+            return None;
+        }
+        let (mut taken_count, mut end) = (0, 0);
+        for &index in indexes {
+            let block = &mut self.scanned[index as usize];
+            let taken_lanes = block.find_lanes(instruction_set, cutoff);
+            block.remaining_lanes ^= taken_lanes;
+            taken_count += taken_lanes.count_ones() as usize;
+            let (mut mask, mut start) = (taken_lanes & block.matching_lanes, end);
+            let first_lane = self.selected.get_positions()[index as usize] * SIGN_BLOCK_ROWS as u32;
+            end += mask.count_ones() as usize;
+            if lanes.len() < end + UNCONDITIONAL_LANES {
+                lanes.resize(end + 2 * indexes.len() + UNCONDITIONAL_LANES, 0);
+            }
+            loop {
+                for lane in &mut lanes[start..start + UNCONDITIONAL_LANES] {
+                    *lane = first_lane + mask.trailing_zeros();
+                    mask &= mask.wrapping_sub(1);
+                }
+                start += UNCONDITIONAL_LANES;
+                if mask == 0 {
+                    break;
+                }
+            }
+        }
+        lanes.truncate(end);
+        Some(taken_count)
+    }
+}
