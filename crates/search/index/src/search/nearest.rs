@@ -68,7 +68,7 @@ pub(super) fn rank_documents(
     if let Some((IndexedRows { other_scopes, mask, lanes, .. }, vectors)) = indexed.as_ref().zip(vectors) {
         search
             .add_tenant_vectors(INDEX_TAG, vectors, mask.as_deref(), lanes, &read_indexed_vector)
-            .and_then(|()| add_scopes(&mut search, rows, &slot_masks, |index| other_scopes.get(index).indexed()))
+            .and_then(|()| add_scopes(&mut search, rows, &slot_masks, |index| other_scopes.get(index).copied()))
     } else {
         add_scopes(&mut search, rows, &slot_masks, |index| scopes.scopes.get(index))
     }

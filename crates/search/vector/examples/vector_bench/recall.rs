@@ -27,30 +27,31 @@ fn compute_rank_weights(length: usize, node_count: usize) -> Vec<f64> {
 }
 
 /// Returns the recall of each of `cases`, which is a ranking and the number of its best rows that count. Also returns
-/// the mean number of scanned blocks of 32 rows and of byte rows, which cost about the same.
+/// the mean number of scanned blocks of 32 rows and of byte rows.
 fn measure_recalls<'a>(
     node: &Node,
     searches: impl Iterator<Item = (&'a Query, Option<&'a Filter>)>,
     cases: &[(Ranking, usize)],
-) -> Vec<(f64, usize)> {
+) -> Vec<(f64, [usize; 2])> {
     let limit = cases.iter().map(|&(ranking, length)| ranking.limit.min(length)).max().unwrap_or(0).max(10);
     let weights: Vec<_> =
         cases.iter().map(|&(ranking, length)| compute_rank_weights(length, ranking.node_count)).collect();
-    let mut sums = vec![(0.0, 0.0, 0); cases.len()];
+    let mut sums = vec![(0.0, 0.0, [0; 2]); cases.len()];
     let mut search_count = 0;
     for (query, filter) in searches {
         search_count += 1;
         let exact_hits = node.run_search(query, filter, Ranking { limit, window: limit, node_count: 1 }, true).0;
         for (((ranking, _), weights), (found_sum, expected_sum, cost)) in cases.iter().zip(&weights).zip(&mut sums) {
             let (hits, counters) = node.run_search(query, filter, *ranking, false);
-            *cost += (counters.list_row_count + counters.code_count) / 32 + counters.byte_row_count;
+            cost[0] += (counters.list_row_count + counters.code_count) / 32;
+            cost[1] += counters.byte_row_count;
             for (hit, weight) in exact_hits.iter().zip(weights) {
                 *expected_sum += weight;
                 *found_sum += weight * f64::from(hits.contains(hit));
             }
         }
     }
-    sums.into_iter().map(|(found_sum, expected_sum, cost)| (found_sum / expected_sum, cost / search_count)).collect()
+    sums.into_iter().map(|(found_sum, expected_sum, cost)| (found_sum / expected_sum, cost.map(|sum| sum / search_count))).collect()
 }
 
 /// Prints the recall within the whole of `ranking` and within its best 10.

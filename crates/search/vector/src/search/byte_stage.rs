@@ -106,6 +106,13 @@ impl<'a> ByteStage<'a> {
         )
     }
 
+    /// Like [`Self::find_lower_bound`], without any tolerance.
+    #[inline(always)]
+    pub fn find_exact_bound(&self, count: usize) -> f32 {
+        let cutoff = find_cutoff(&self.lower_bounds, count, 0);
+        self.lower_bounds.iter().copied().filter(|&bound| bound >= cutoff).reduce(f32::min).unwrap_or(cutoff)
+    }
+
     #[inline(always)]
     pub fn push_row(
         &mut self,

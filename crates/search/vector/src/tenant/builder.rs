@@ -187,26 +187,30 @@ impl TenantLists {
                 }
             },
         );
-        let list_groups = summarize_lists(&encoded);
+        let list_groups = summarize_lists(&encoded, rows, &lane_indexes);
         let calibration = calibrator.map_or(Calibration::NONE, |calibrator| {
             instruction_set.vectorize(
                 #[inline(always)]
                 || calibrator.finish(instruction_set, &encoded, &list_groups, &locations),
             )
         });
+        if tune!("PRINT", 0.0) > 0.0 { println!("{:?} {} lists {} blocks", bytemuck::cast::<_, [f32; 6]>(calibration), encoded.header.layer_lengths[0], encoded.details.len()); } // TUNE
         let header = Some(Header { layer_lengths: encoded.header.layer_lengths, calibration });
         Self { header, list_groups, encoded, lane_indexes }
     }
 }
 
-fn summarize_lists(lists: &EncodedLists) -> Vec<ListGroup> {
+fn summarize_lists(lists: &EncodedLists, rows: &ByteRows, lane_indexes: &[u32]) -> Vec<ListGroup> {
     let layer_lengths = &lists.header.layer_lengths;
     let mut totals = vec![(0, [0f64; 3]); layer_lengths[0] as usize];
     for (block, list) in layer_lengths.iter().flat_map(|&length| 0..length as usize).enumerate() {
         let ((row_count, sums), block_rows) = (&mut totals[list], lists.details[block].row_count);
         *row_count += u16::from(block_rows);
-        for (sum, values) in sums.iter_mut().zip([&lists.gains, &lists.radii, &lists.biases]) {
-            *sum += values.get(block).map_or(0.0, |value| f64::from(value.to_f32()) * f64::from(block_rows));
+        sums[0] += f64::from(lists.gains[block].to_f32()) * f64::from(block_rows);
+        sums[1] += f64::from(lists.radii[block].to_f32()) * f64::from(block_rows);
+        // The bias of a block is that of its best row, which would raise the predicted score.
+        for &index in lane_indexes[block * SIGN_BLOCK_ROWS..][..block_rows.into()].iter().take_while(|_| !lists.biases.is_empty()) {
+            sums[2] -= 0.5 * f64::from(rows.norms[index as usize]).powi(2);
         }
     }
     let mut groups = vec![ListGroup::zeroed(); totals.len().div_ceil(BLOCK_ROWS)];

@@ -30,6 +30,9 @@ const RECALLS: [f32; 2] = [0.984, 0.99];
 const DEVIATIONS_PER_HALVING: f32 = 0.04;
 const MIN_RANK: f32 = 0.25;
 
+/// No calibration asks for less, so that a search can go deeper by multiplying the deviations.
+const MIN_DEVIATIONS: f32 = 1.0;
+
 /// For both sets of queries and each level: a block is scanned if this many of its deviations reach the predicted score.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -138,7 +141,7 @@ impl<'a> Calibrator<'a> {
                 for block in hits[index].blocks.into_iter().filter(|&block| block != u32::MAX).map(|it| it as usize) {
                     let mean = lists.gains[block].to_f32() * list_scores.as_flattened()[block_lists[block] as usize]
                         + lists.biases.get(block).map_or(0.0, |bias| bias.to_f32());
-                    distances.push(((score - mean) / (lists.radii[block].to_f32() * query.deviation)).max(0.0));
+                    distances.push(((score - mean) / (lists.radii[block].to_f32() * query.deviation)).max(MIN_DEVIATIONS));
                 }
             }
         }
@@ -147,7 +150,7 @@ impl<'a> Calibrator<'a> {
             index => *distances.select_nth_unstable_by(index, f32::total_cmp).1,
         };
         Calibration {
-            deviations: [0, 1].map(|set| distances[set].each_mut().map(|it| find_quantile(it, RECALLS[set]))),
+            deviations: [0, 1].map(|set| distances[set].each_mut().map(|it| find_quantile(it, [tune!("R0", RECALLS[0]), tune!("R1", RECALLS[1])][set]))),
         }
     }
 

@@ -107,7 +107,7 @@ impl ScoreModel {
     /// Returns how many rows are expected to reach `score`, and that number times the rate at which its binary logarithm
     /// falls.
     #[inline(always)]
-    fn count_rows(&self, score: f32) -> (f32, f32) {
+    pub fn count_rows(&self, score: f32) -> (f32, f32) {
         let [linear, quadratic] = TAIL_COEFFICIENTS;
         let [mut row_counts, mut densities] = [[0.0; BLOCK_ROWS]; 2];
         for group in &self.groups {

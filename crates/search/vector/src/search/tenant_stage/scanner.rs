@@ -3,7 +3,8 @@
 use raftsearch_blockfile::{prefetch, prefetch_slice};
 use raftsearch_runtime::should_stop;
 
-use crate::kernels::{
+use crate::encoding::get_code_model;
+use crate::kernels::{CodeWidth, 
     BLOCK_ROWS, BlockSelection, Candidates, InstructionSet, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
 };
 use crate::search::list_query::ListQuery;
@@ -46,6 +47,12 @@ impl ScannedBlock {
     }
 }
 
+/// Returns the bound of level 0 for a radius of 1, with a `margin` in standard deviations of the error.
+#[inline(always)]
+fn compute_radius_weight(query: &ListQuery, margin: f32) -> f32 {
+    margin * get_code_model(CodeWidth::OneBit).error * query.centroid_query.deviation - query.zero_level * query.level_step
+}
+
 pub(super) struct Scanner<'s, 'a> {
     arrays: &'s Arrays<'a>,
     lane_mask: &'a [u32],
@@ -67,7 +74,7 @@ pub(super) struct Scanner<'s, 'a> {
 }
 
 impl<'s, 'a> Scanner<'s, 'a> {
-    /// A score is `constant` plus a bias plus a product with `query`. A bound adds `margin` of its standard deviations.
+    /// A score is `constant` plus a bias plus a product with `query`. A bound adds `margin` standard deviations of its error.
     #[inline(always)]
     pub fn new(
         instruction_set: InstructionSet,
@@ -83,7 +90,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
         prefetch_slice(arrays.biases);
         let (query, mut list_scores) = (ListQuery::without_low_bits(query), Vec::new());
         query.centroid_query.compute_list_scores(instruction_set, arrays.centroids, &mut list_scores);
-        let radius_weight = margin * query.centroid_query.deviation - query.zero_level * query.level_step;
+        let radius_weight = compute_radius_weight(&query, margin);
         let (model, selected, scanned, max_bounds, pool, round, taken_count) = Default::default();
         Self {
             arrays,
@@ -110,10 +117,28 @@ impl<'s, 'a> Scanner<'s, 'a> {
         self.selected.len() == self.arrays.fills.len()
     }
 
-    /// Scans those blocks that it has not scanned yet, and that hold nearly all of the best `rank` rows.
+    /// Returns how many rows the model expects to reach `bound`. Call it only if some blocks have not been selected.
     #[inline(always)]
-    pub fn scan_blocks(&mut self, instruction_set: InstructionSet, rank: f32) {
-        self.select_blocks(instruction_set, rank);
+    pub fn predict_rank(&self, bound: f32) -> f32 {
+        self.model.as_ref().map_or(0.0, |model| model.count_rows(bound - self.constant).0)
+    }
+
+    /// Changes the margin of all bounds. It takes effect with the next scan.
+    pub fn set_margin(&mut self, margin: f32) {
+        let last_weight = std::mem::replace(&mut self.radius_weight, compute_radius_weight(&self.query, margin));
+        let radius_weight = self.radius_weight - last_weight;
+        let blocks = self.scanned.iter_mut().zip(&mut self.max_bounds).zip(self.selected.get_positions());
+        for ((scanned, max_bound), &block) in blocks {
+            let increase = radius_weight * self.arrays.shapes[block as usize].get_radius();
+            (scanned.offset, *max_bound) = (scanned.offset + increase, *max_bound + increase);
+        }
+    }
+
+    /// Scans those blocks that it has not scanned yet, and that hold nearly all of the best `rank` rows. 
+    /// `deviation_factor` multiplies the calibrated deviations.
+    #[inline(always)]
+    pub fn scan_blocks(&mut self, instruction_set: InstructionSet, rank: f32, deviation_factor: f32) {
+        self.select_blocks(instruction_set, rank, deviation_factor);
         let tables = std::mem::take(&mut self.query.tables);
         // The constant length lets the compiler keep the tables of one slice in registers.
         match tables[..] {
@@ -126,7 +151,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
     }
 
     #[inline(always)]
-    fn select_blocks(&mut self, instruction_set: InstructionSet, rank: f32) {
+    fn select_blocks(&mut self, instruction_set: InstructionSet, rank: f32, deviation_factor: f32) {
         let (arrays, deviation) = (self.arrays, self.query.centroid_query.deviation);
         let (header, mut minimum, mut radius_weight) = (&arrays.headers[0], f32::NEG_INFINITY, 0.0);
         if let Some((rank, deviations)) = header.calibration.find_limits(rank, arrays.row_lanes.len()) {
@@ -134,7 +159,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
                 self.model = Some(ScoreModel::new(arrays.list_groups, &self.list_scores, deviation));
             }
             if let Some(model) = &self.model {
-                (minimum, radius_weight) = (model.predict_score(rank), deviations * deviation);
+                (minimum, radius_weight) = (model.predict_score(rank), deviations * deviation_factor * deviation);
             }
         }
         let is_first_pass = self.selected.len() == 0;
