@@ -71,14 +71,15 @@ impl MemoryUse {
         ][self as usize]
     }
 
-    /// The shares leave a sixteenth of the limit to the logs, thread stacks and the allocator's free blocks.
+    /// The shares leave a sixteenth of the limit to the logs, thread stacks and the allocator's free blocks. That of
+    /// the tenant indexes overlaps the others, and is given up if [`MemoryBudget::is_nearly_exhausted`].
     /// A weight is in units of 1/32.
     fn get_share_weight(self) -> u64 {
         match self {
             Self::Connections | Self::IdempotencyKeys => 1,
-            Self::Views | Self::Entries | Self::TenantIndexes => 2,
+            Self::Views | Self::Entries => 2,
             Self::Requests | Self::Searches | Self::Memtables | Self::Replicas => 4,
-            Self::Builds => 6,
+            Self::Builds | Self::TenantIndexes => 6,
         }
     }
 }
@@ -132,6 +133,11 @@ impl MemoryBudget {
         self.get_used_bytes(memory_use) > self.get_share_bytes(memory_use)
     }
 
+    /// Returns whether the reservations of all uses together exceed three quarters of the limit.
+    pub fn is_nearly_exhausted(&self) -> bool {
+        self.sum_used_bytes() > self.limit_bytes / 4 * 3
+    }
+
     /// Returns how often work of `memory_use` was refused or had to wait.
     pub fn get_refusal_count(&self, memory_use: MemoryUse) -> u64 {
         self.get_account(memory_use).refusal_count.load(Relaxed)
@@ -139,8 +145,7 @@ impl MemoryBudget {
 
     /// Returns what an evictable cache may hold now: five eighths of the limit, less all reservations.
     pub fn get_cache_bytes(&self) -> u64 {
-        let used_bytes = MemoryUse::ALL.into_iter().map(|memory_use| self.get_used_bytes(memory_use)).sum();
-        (self.limit_bytes / 8 * 5).saturating_sub(used_bytes)
+        (self.limit_bytes / 8 * 5).saturating_sub(self.sum_used_bytes())
     }
 
     /// Reserves `byte_count` bytes as [`Reservation::try_resize`] does.
@@ -154,6 +159,10 @@ impl MemoryBudget {
         let mut reservation = Reservation { budget: self.clone(), memory_use, byte_count: 0 };
         reservation.resize(byte_count);
         reservation
+    }
+
+    fn sum_used_bytes(&self) -> u64 {
+        MemoryUse::ALL.into_iter().map(|memory_use| self.get_used_bytes(memory_use)).sum()
     }
 
     fn get_account(&self, memory_use: MemoryUse) -> &Account {

@@ -30,7 +30,6 @@
 //!
 //! The crate knows nothing of documents, tenants' names, filters or files.
 
-macro_rules! tune { ($name:literal, $default:expr) => {{ static V: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |v| v.parse().unwrap())); *V }}; } // TUNE
 mod append_buffer;
 mod encoding;
 mod kernels;

@@ -40,7 +40,7 @@ struct CombinedView {
 }
 
 /// Speeds up the searches of a node that has many shards of one collection. It combines small shards completely, and
-/// keeps one index for each tenant of large ones. See journal/design/combined-index.md and journal/design/vector-copy.md.
+/// keeps one index for each tenant of large ones. See journal/design/combined-index.md and journal/design/tenant-vectors.md.
 pub struct CombinedIndex {
     settings: CollectionSettings,
     shard_map: Arc<ShardMap>,

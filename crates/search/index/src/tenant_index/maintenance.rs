@@ -114,13 +114,13 @@ impl TenantIndexes {
     fn list_segments<'a>(&self, views: &[&'a View]) -> Option<Vec<&'a Arc<Shared<Segment>>>> {
         let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
         // In the cache, the same memory holds the codes of four times as many rows.
-        (!segments.first()?.rows.vectors.avoids_byte_rows()).then_some(segments)
+        let exceeds_memory = segments.first()?.rows.vectors.avoids_byte_rows();
+        (!exceeds_memory && !views[0].directory.runtime.memory.is_nearly_exhausted()).then_some(segments)
     }
 
     fn iterate_large_segments<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Arc<Shared<Segment>>> {
         let min_rows = (view.get_document_count() / SEGMENT_ROW_DIVISOR).max(self.min_segment_rows.into());
         view.snapshots.iter().filter_map(move |snapshot| match &snapshot.source {
-            Source::Segment(segment) if segment.rows.lacks_own_vectors() => None,
             Source::Segment(segment) if u64::from(snapshot.counts.rows) >= min_rows => Some(segment),
             _ => None,
         })

@@ -3,7 +3,7 @@
 //! The rows of a tenant in one segment are a [`Part`], and the index numbers the rows of all parts by *offsets*. It is
 //! derived state, and has the dead rows too, so it is right for views of any age. The masks of the searched views decide
 //! which rows are live and match, and every source that it lacks is searched directly under the same threshold. It is
-//! rebuilt once merges have replaced enough of its segments. See journal/design/vector-copy.md.
+//! rebuilt once merges have replaced enough of its segments. See journal/design/tenant-vectors.md.
 
 mod build;
 pub(crate) mod keyword;

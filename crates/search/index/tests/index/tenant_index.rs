@@ -1,4 +1,4 @@
-//! Vector searches of several large shards through a node's quantized copy.
+//! Vector searches of several large shards through the tenants' indexes.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -15,9 +15,8 @@ use crate::model::Entry;
 use crate::replica::{Replica, apply_entry, create_settings};
 
 const SHARD_COUNT: u32 = 4;
-/// Above 128, a large tenant has only lists.
 const DIMENSIONS: usize = 130;
-/// The first tenant has lists in the copy but in no segment. The others have codes, and one is too small to be copied.
+/// The first tenant has calibrated lists in its index, the second has lists, the third only byte rows, and the last no index.
 const TENANT_SIZES: [u32; 4] = [7000, 1500, 90, 5];
 const COPIED_ROW_COUNT: u64 = 8590;
 
@@ -242,7 +241,7 @@ fn stored_masks_change_no_result() {
 #[test]
 fn copy_keeps_no_replaced_segment_and_may_lose_one_during_its_build() {
     let mut node = Node::new(3, Metric::Cosine, 0.0, 1 << 30);
-    let build_memory = node.host.runtime.memory.charge(MemoryUse::Builds, 1 << 30);
+    let build_memory = node.host.runtime.memory.charge(MemoryUse::Builds, 1 << 28);
     node.run_maintenance(5);
     assert_eq!(node.combined.get_tenant_index_status(), (0, true));
     node.apply_writes(100);
@@ -256,16 +255,22 @@ fn copy_keeps_no_replaced_segment_and_may_lose_one_during_its_build() {
 
 #[test]
 fn copy_stays_within_its_memory_and_is_freed_by_a_suspension() {
-    let mut node = Node::new(4, Metric::L2, 0.0, 24 << 20);
+    let mut node = Node::new(4, Metric::L2, 0.0, 8 << 20);
     node.run_maintenance(5);
     assert_eq!(node.combined.get_tenant_index_status(), (COPIED_ROW_COUNT - u64::from(TENANT_SIZES[0]), false));
-    assert!((1..=(24 << 20) / 16).contains(&node.get_copy_bytes()));
+    assert!((1..=(8 << 20) / 16 * 3).contains(&node.get_copy_bytes()));
     node.check_searches(&node.pin_views());
 
     let suspension = node.combined.suspend();
     node.run_maintenance(5);
     assert_eq!((node.combined.get_tenant_index_status(), node.get_copy_bytes()), ((0, false), 0));
     drop(suspension);
+    node.run_maintenance(5);
+    assert!(node.get_copy_bytes() > 0);
+    let request_memory = node.host.runtime.memory.charge(MemoryUse::Requests, 6 << 20);
+    node.run_maintenance(1);
+    assert_eq!(node.get_copy_bytes(), 0, "the indexes keep memory that other uses need");
+    drop(request_memory);
     node.run_maintenance(5);
     assert!(node.get_copy_bytes() > 0);
     node.combined.start_maintenance(Vec::new);

@@ -51,7 +51,9 @@ fn measure_recalls<'a>(
             }
         }
     }
-    sums.into_iter().map(|(found_sum, expected_sum, cost)| (found_sum / expected_sum, cost.map(|sum| sum / search_count))).collect()
+    sums.into_iter()
+        .map(|(found_sum, expected_sum, cost)| (found_sum / expected_sum, cost.map(|sum| sum / search_count)))
+        .collect()
 }
 
 /// Prints the recall within the whole of `ranking` and within its best 10.

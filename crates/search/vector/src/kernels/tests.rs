@@ -132,3 +132,47 @@ fn multiply_centroids_equals_the_reference() {
         }
     }
 }
+
+#[test]
+fn find_max_level_equals_the_reference() {
+    let random = &mut StdRng::seed_from_u64(20);
+    for lane in 0..SIGN_BLOCK_ROWS {
+        let mut levels: LaneBytes = array::from_fn(|_| random.random_range(0..=8 * lane as u8));
+        levels[lane] = 8 * lane as u8 + 7;
+        for instruction_set in InstructionSet::iterate_supported() {
+            assert_eq!(instruction_set.find_max_level(&levels), levels[lane], "{instruction_set}");
+        }
+    }
+}
+
+#[test]
+fn select_blocks_equals_the_reference() {
+    let random = &mut StdRng::seed_from_u64(21);
+    let draw_value = |random: &mut StdRng| crate::lists::BFloat16::round_toward_zero(random.random_range(-1.0..1.0));
+    let list_scores: [[f32; BLOCK_ROWS]; 4] = random.random();
+    let shapes: [_; 4] =
+        array::from_fn(|_| array::from_fn(|_| BlockShape::new(draw_value(random), draw_value(random))));
+    let biases: [_; 4] = array::from_fn(|_| array::from_fn(|_| draw_value(random)));
+    for (block_count, minimum) in [(0, 0.0), (1, f32::NEG_INFINITY), (16, 0.0), (37, 0.2), (64, -0.2)] {
+        for biases in [&biases[..], &[]] {
+            let (list_scores, shapes) = (&list_scores[..], &shapes[..]);
+            let selection = BlockSelection {
+                first_block: 5,
+                block_count,
+                list_scores,
+                shapes,
+                biases,
+                radius_weight: 0.5,
+                minimum,
+            };
+            let mut expected = Candidates::default();
+            SCALAR.select_blocks(&selection, &mut expected);
+            assert_eq!(expected.len() == 0, block_count == 0);
+            for instruction_set in InstructionSet::iterate_supported() {
+                let mut actual = Candidates::default();
+                instruction_set.select_blocks(&selection, &mut actual);
+                assert_eq!(actual, expected, "{instruction_set}, {block_count} blocks");
+            }
+        }
+    }
+}

@@ -16,7 +16,7 @@ use crate::kernels::{CodeWidth, InstructionSet, SLICE_DIMENSIONS};
 use crate::space::VectorSpace;
 
 /// Loops collect a mask of this many rows before they move any, for the reason given in `kernels::simd`.
-const MASK_BITS: usize = u64::BITS as usize;
+pub(super) const MASK_BITS: usize = u64::BITS as usize;
 
 /// The number of survivors that a search with a usual limit does not exceed.
 const INITIAL_CAPACITY: usize = 320;
@@ -240,7 +240,7 @@ impl<'a> ByteStage<'a> {
 
 /// Returns one bit for `predicate` of each of at most [`MASK_BITS`] `items`.
 #[inline(always)]
-fn collect_mask<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
+pub(super) fn collect_mask<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
     let mut mask = 0;
     for (index, item) in items.iter().enumerate() {
         mask |= u64::from(predicate(item)) << index;

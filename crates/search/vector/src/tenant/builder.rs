@@ -194,7 +194,6 @@ impl TenantLists {
                 || calibrator.finish(instruction_set, &encoded, &list_groups, &locations),
             )
         });
-        if tune!("PRINT", 0.0) > 0.0 { println!("{:?} {} lists {} blocks", bytemuck::cast::<_, [f32; 6]>(calibration), encoded.header.layer_lengths[0], encoded.details.len()); } // TUNE
         let header = Some(Header { layer_lengths: encoded.header.layer_lengths, calibration });
         Self { header, list_groups, encoded, lane_indexes }
     }
@@ -209,7 +208,9 @@ fn summarize_lists(lists: &EncodedLists, rows: &ByteRows, lane_indexes: &[u32]) 
         sums[0] += f64::from(lists.gains[block].to_f32()) * f64::from(block_rows);
         sums[1] += f64::from(lists.radii[block].to_f32()) * f64::from(block_rows);
         // The bias of a block is that of its best row, which would raise the predicted score.
-        for &index in lane_indexes[block * SIGN_BLOCK_ROWS..][..block_rows.into()].iter().take_while(|_| !lists.biases.is_empty()) {
+        for &index in
+            lane_indexes[block * SIGN_BLOCK_ROWS..][..block_rows.into()].iter().take_while(|_| !lists.biases.is_empty())
+        {
             sums[2] -= 0.5 * f64::from(rows.norms[index as usize]).powi(2);
         }
     }

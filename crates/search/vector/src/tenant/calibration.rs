@@ -23,7 +23,7 @@ const MAX_QUERY_COUNT: usize = 512;
 
 /// The share of the hits that the scanned blocks hold, for the offsets and for the rows. A row is part of its own
 /// centroid, and so easier than a new query.
-const RECALLS: [f32; 2] = [0.984, 0.99];
+const RECALLS: [f32; 2] = [0.982, 0.988];
 
 /// Below [`HIT_COUNT`], the offsets need this many deviations less for each halving of the rank, down to the last rank.
 /// The rows need no less, because their best hits are as likely as the others to be in a group without its own centroid.
@@ -141,7 +141,8 @@ impl<'a> Calibrator<'a> {
                 for block in hits[index].blocks.into_iter().filter(|&block| block != u32::MAX).map(|it| it as usize) {
                     let mean = lists.gains[block].to_f32() * list_scores.as_flattened()[block_lists[block] as usize]
                         + lists.biases.get(block).map_or(0.0, |bias| bias.to_f32());
-                    distances.push(((score - mean) / (lists.radii[block].to_f32() * query.deviation)).max(MIN_DEVIATIONS));
+                    distances
+                        .push(((score - mean) / (lists.radii[block].to_f32() * query.deviation)).max(MIN_DEVIATIONS));
                 }
             }
         }
@@ -150,7 +151,7 @@ impl<'a> Calibrator<'a> {
             index => *distances.select_nth_unstable_by(index, f32::total_cmp).1,
         };
         Calibration {
-            deviations: [0, 1].map(|set| distances[set].each_mut().map(|it| find_quantile(it, [tune!("R0", RECALLS[0]), tune!("R1", RECALLS[1])][set]))),
+            deviations: [0, 1].map(|set| distances[set].each_mut().map(|it| find_quantile(it, RECALLS[set]))),
         }
     }
 

@@ -8,4 +8,5 @@ mod lists;
 mod recall;
 mod results;
 mod sparse;
+mod tenant;
 mod types;

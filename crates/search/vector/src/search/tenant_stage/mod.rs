@@ -15,7 +15,7 @@ use super::byte_stage::ByteStage;
 use super::margins::PROMISED_RANKS;
 use super::row_mask::RowMask;
 use super::source::Source;
-use crate::kernels::InstructionSet;
+use crate::kernels::{InstructionSet, SLICE_DIMENSIONS};
 use crate::space::VectorSpace;
 use crate::tenant::TenantVectors;
 
@@ -28,10 +28,11 @@ const MAX_UNSCANNED_SHARE: f32 = 0.02;
 /// The recall is calibrated for the promised ranks, or for the window divided by this if that is longer.
 const WINDOW_DIVISOR: usize = 5;
 
-/// A lane is refined if its estimate plus this many standard deviations of its error reaches the last calibrated hit. If
-/// the search expects less than one such hit, its threshold is that of a worse one, and the second margin suffices.
-const SIGN_MARGIN: f32 = 2.0;
-const MIN_SIGN_MARGIN: f32 = 1.6;
+/// A lane is refined if its estimate plus a margin reaches the last calibrated hit, or at least that at this rank.
+const MIN_THRESHOLD_RANK: usize = 2;
+/// The margin in standard deviations of the error, where about as much memory is read for lanes as for blocks. A filter or
+/// more dimensions leave fewer lanes within the margin, so the second one costs little, and misses fewer hits.
+const SIGN_MARGINS: [f32; 2] = [1.85, 2.3];
 
 /// The first round refines this many matching lanes, plus this many for each hit.
 const FIRST_ROWS: usize = 16;
@@ -97,7 +98,11 @@ impl<'a> TenantStage<'a> {
                     refinement.refine_all_rows(instruction_set, byte_stage);
                     return 0;
                 }
-                let plan = Plan::new(ranking, match_count as f32 / rows.len() as f32);
+                let plan = Plan::new(
+                    ranking,
+                    match_count as f32 / rows.len() as f32,
+                    space.padded_dimensions / SLICE_DIMENSIONS,
+                );
                 let (query, mut constant) = byte_stage.forms.get_difference(form_index);
                 if space.metric == Metric::Cosine && arrays.center.is_empty() {
                     // Every row has this bias.
@@ -131,7 +136,8 @@ impl<'a> TenantStage<'a> {
             } else if observed.is_none() {
                 let rank = CHECKED_RANK.min(plan.limit);
                 let row_count = scanner.predict_rank(byte_stage.find_exact_bound(rank));
-                observed = Some(tune!("MX", MAX_MODEL_EXCESS) * CHECKED_RANK as f32 / row_count).filter(|&it| plan.is_refuted_by(it));
+                observed =
+                    Some(MAX_MODEL_EXCESS * CHECKED_RANK as f32 / row_count).filter(|&it| plan.is_refuted_by(it));
             }
             if let Some(selectivity) = observed {
                 plan.assume_hard_filter(selectivity);
@@ -143,7 +149,7 @@ impl<'a> TenantStage<'a> {
             let score = byte_stage.find_exact_bound(plan.threshold_rank);
             if score != last_score {
                 (last_score, last_block_count) = (score, scanner.count_blocks());
-            } else if scanner.count_blocks() as f32 >= tune!("SG", STABLE_BLOCK_GROWTH) * last_block_count as f32 {
+            } else if scanner.count_blocks() as f32 >= STABLE_BLOCK_GROWTH * last_block_count as f32 {
                 return;
             }
             plan.deviation_factor *= DEVIATION_GROWTH;
@@ -174,7 +180,8 @@ impl<'a> TenantStage<'a> {
             cutoff = scanner.begin_round(instruction_set, threshold, count);
             let (is_observing, is_dense) = (plan.match_count < MIN_OBSERVED_MATCHES, plan.selectivity >= 0.5);
             // Where most lanes match, the mask is best tested after the byte rows have removed most of them.
-            let tests_mask_first = self.mask.words.is_some() && (is_observing || self.lane_mask.is_empty() && !is_dense);
+            let tests_mask_first =
+                self.mask.words.is_some() && (is_observing || self.lane_mask.is_empty() && !is_dense);
             while let Some(taken_count) = scanner.take_lanes(instruction_set, cutoff, &mut refinement.lanes) {
                 if tests_mask_first {
                     refinement.retain_matching_lanes(is_dense);
@@ -216,10 +223,11 @@ struct Plan {
 
 impl Plan {
     #[inline(always)]
-    fn new(RankingShare { limit, window, share }: RankingShare, selectivity: f32) -> Self {
-        let hit_count = (share * window.min(PROMISED_RANKS).max(window / WINDOW_DIVISOR) as f32).max(tune!("HITS", 0.25));
-        let threshold_rank = ((hit_count + 0.5) as usize).max(tune!("TR", 2.0) as usize).min(limit);
-        let margin = tune!("M0", MIN_SIGN_MARGIN) + (tune!("M1", SIGN_MARGIN) - tune!("M0", MIN_SIGN_MARGIN)) * (hit_count / threshold_rank as f32).min(1.0);
+    fn new(RankingShare { limit, window, share }: RankingShare, selectivity: f32, slice_count: usize) -> Self {
+        let hit_count = share * window.min(PROMISED_RANKS).max(window / WINDOW_DIVISOR) as f32;
+        let threshold_rank = ((hit_count + 0.5) as usize).max(MIN_THRESHOLD_RANK).min(limit);
+        let [narrow, wide] = SIGN_MARGINS;
+        let margin = wide - (wide - narrow) * selectivity / slice_count as f32;
         Self {
             limit,
             hit_count,
@@ -239,7 +247,7 @@ impl Plan {
     }
 
     fn assume_hard_filter(&mut self, selectivity: f32) {
-        (self.selectivity, self.has_hard_filter, self.margin) = (selectivity, true, tune!("HM", HARD_SIGN_MARGIN));
+        (self.selectivity, self.has_hard_filter, self.margin) = (selectivity, true, HARD_SIGN_MARGIN);
         self.hit_count = self.hit_count.max(MIN_STABLE_HITS as f32);
         self.threshold_rank = self.threshold_rank.max(MIN_STABLE_HITS).min(self.limit);
     }

@@ -5,7 +5,7 @@ use raftsearch_runtime::should_stop;
 
 use super::TenantStage;
 use crate::kernels::{CodeWidth, InstructionSet, QuerySlice, SLICE_DIMENSIONS};
-use crate::search::byte_stage::ByteStage;
+use crate::search::byte_stage::{ByteStage, MASK_BITS, collect_mask};
 use crate::search::prefetch_slice;
 use crate::search::row_mask::iterate_set_bits;
 use crate::search::selection::{count_promising_candidates, find_cutoff};
@@ -98,12 +98,9 @@ impl<'s, 'a> Refinement<'s, 'a> {
             if self.lanes.len() > count + count / 2 {
                 cutoff = cutoff.max(find_cutoff(&self.upper_bounds, count, count / 4));
             }
-            for (chunk_index, upper_bounds) in self.upper_bounds.chunks(64).enumerate() {
-                let mut mask = 0;
-                for (bit, &bound) in upper_bounds.iter().enumerate() {
-                    mask |= u64::from((bound >= cutoff) & (bound < last_cutoff)) << bit;
-                }
-                for index in iterate_set_bits(mask).map(|bit| chunk_index * 64 + bit) {
+            for (chunk_index, upper_bounds) in self.upper_bounds.chunks(MASK_BITS).enumerate() {
+                let mask = collect_mask(upper_bounds, |&bound| (bound >= cutoff) & (bound < last_cutoff));
+                for index in iterate_set_bits(mask).map(|bit| chunk_index * MASK_BITS + bit) {
                     let norm = *self.arrays.norms.get(self.lanes[index] as usize).unwrap_or(&1.0);
                     let upper_bound = self.upper_bounds[index];
                     let lower_bound = upper_bound - (upper.evaluate(0, norm) - lower.evaluate(0, norm));
@@ -136,44 +133,52 @@ impl<'s, 'a> Refinement<'s, 'a> {
         let distance = PREFETCH_BYTES.div_ceil(length);
         self.lanes.iter().take(distance).for_each(|&lane| prefetch_lane(lane));
         self.upper_bounds.resize(self.lanes.len(), 0.0);
-        let (upper_bounds, mut kept_count) = (&mut self.upper_bounds[..self.lanes.len()], 0);
-        let lanes = &mut self.lanes[..];
-        for index in 0..lanes.len() {
-            let lane = lanes[index];
+        let (lanes, upper_bounds) = (&self.lanes[..], &mut self.upper_bounds[..]);
+        for (index, (&lane, upper_bound)) in lanes.iter().zip(upper_bounds).enumerate() {
             prefetch_lane(*lanes.get(index + distance).unwrap_or(&lane));
             let product = instruction_set.multiply_bytes(get_byte_row(lane), query) - bias;
-            let upper_bound = formula.evaluate(product, *norms.get(lane as usize).unwrap_or(&1.0));
-            (lanes[kept_count], upper_bounds[kept_count]) = (lane, upper_bound);
-            kept_count += usize::from(upper_bound >= threshold);
+            *upper_bound = formula.evaluate(product, *norms.get(lane as usize).unwrap_or(&1.0));
         }
-        self.lanes.truncate(kept_count);
-        self.upper_bounds.truncate(kept_count);
+        if threshold > f32::NEG_INFINITY {
+            self.rows.resize(self.lanes.len(), 0);
+            self.retain_lanes(|upper_bounds, _| collect_mask(upper_bounds, |&bound| bound >= threshold));
+        }
+    }
+
+    /// Keeps the lanes whose bits `test_chunk` sets, given the upper bounds and the rows of [`MASK_BITS`] of them.
+    #[inline(always)]
+    fn retain_lanes(&mut self, test_chunk: impl Fn(&[f32], &[u32]) -> u64) {
+        let (lanes, upper_bounds, rows) = (&mut self.lanes[..], &mut self.upper_bounds[..], &mut self.rows[..]);
+        let mut length = 0;
+        for start in (0..lanes.len()).step_by(MASK_BITS) {
+            let chunk = start..lanes.len().min(start + MASK_BITS);
+            for index in iterate_set_bits(test_chunk(&upper_bounds[chunk.clone()], &rows[chunk])).map(|bit| start + bit)
+            {
+                (lanes[length], upper_bounds[length], rows[length]) = (lanes[index], upper_bounds[index], rows[index]);
+                length += 1;
+            }
+        }
+        self.lanes.truncate(length);
+        self.upper_bounds.truncate(length);
+        self.rows.truncate(length);
     }
 
     /// Sets the row of each lane. If `tests_masks`, it removes the lanes whose rows do not match.
     #[inline(always)]
     fn read_rows(&mut self, tests_masks: bool) {
-        let Self { arrays, lanes, upper_bounds, rows, .. } = self;
+        let Self { arrays, lanes, rows, .. } = self;
         let lane_rows = arrays.lane_rows;
         let words = self.stage.mask.words.filter(|_| tests_masks);
         let prefetch_row = |lane: u32| prefetch(lane_rows.as_ptr().wrapping_add(lane as usize));
         lanes.iter().take(PREFETCH_DISTANCE).for_each(|&lane| prefetch_row(lane));
-        rows.clear();
-        rows.extend(lanes.iter().enumerate().map(|(index, &lane)| {
+        rows.resize(lanes.len(), 0);
+        for (index, (&lane, row)) in lanes.iter().zip(&mut rows[..]).enumerate() {
             prefetch_row(*lanes.get(index + PREFETCH_DISTANCE).unwrap_or(&lane));
-            let row = lane_rows[lane as usize];
-            words.inspect(|words| prefetch(words.as_ptr().wrapping_add(row as usize / 64)));
-            row
-        }));
-        let Some(words) = words else { return };
-        let mut kept_count = 0;
-        for index in 0..lanes.len() {
-            let row = rows[index];
-            (lanes[kept_count], upper_bounds[kept_count], rows[kept_count]) = (lanes[index], upper_bounds[index], row);
-            kept_count += (words[row as usize / 64] >> (row % 64) & 1) as usize;
+            *row = lane_rows[lane as usize];
+            words.inspect(|words| prefetch(words.as_ptr().wrapping_add(*row as usize / 64)));
         }
-        lanes.truncate(kept_count);
-        upper_bounds.truncate(kept_count);
-        rows.truncate(kept_count);
+        if let Some(words) = words {
+            self.retain_lanes(|_, rows| collect_mask(rows, |&row| words[row as usize / 64] >> (row % 64) & 1 == 1));
+        }
     }
 }

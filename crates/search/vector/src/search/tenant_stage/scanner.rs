@@ -3,9 +3,10 @@
 use raftsearch_blockfile::{prefetch, prefetch_slice};
 use raftsearch_runtime::should_stop;
 
-use crate::encoding::get_code_model;
-use crate::kernels::{CodeWidth, 
-    BLOCK_ROWS, BlockSelection, Candidates, InstructionSet, LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables,
+use crate::encoding::{get_code_model, round_to_byte};
+use crate::kernels::{
+    BLOCK_ROWS, BlockSelection, Candidates, CodeWidth, InstructionSet, LaneBytes, SIGN_BLOCK_ROWS, SignSlice,
+    SignTables,
 };
 use crate::search::list_query::ListQuery;
 use crate::search::list_scanner::{COMMON_ERROR, apply_penalties, compute_levels, prefetch_signs};
@@ -42,7 +43,9 @@ impl ScannedBlock {
     /// Returns the remaining lanes whose bounds reach `cutoff`, or nearly do.
     #[inline(always)]
     fn find_lanes(&self, instruction_set: InstructionSet, cutoff: f32) -> u32 {
-        let min_level = ((cutoff - self.offset) * self.levels_per_unit + 0.5) as u8;
+        let level = (cutoff - self.offset) * self.levels_per_unit;
+        let level = if level > 0.0 { level } else { 0.0 };
+        let min_level = round_to_byte(if level < 255.0 { level } else { 255.0 }) as u8;
         instruction_set.compare_levels(&self.levels, min_level) & self.remaining_lanes
     }
 }
@@ -50,7 +53,8 @@ impl ScannedBlock {
 /// Returns the bound of level 0 for a radius of 1, with a `margin` in standard deviations of the error.
 #[inline(always)]
 fn compute_radius_weight(query: &ListQuery, margin: f32) -> f32 {
-    margin * get_code_model(CodeWidth::OneBit).error * query.centroid_query.deviation - query.zero_level * query.level_step
+    margin * get_code_model(CodeWidth::OneBit).error * query.centroid_query.deviation
+        - query.zero_level * query.level_step
 }
 
 pub(super) struct Scanner<'s, 'a> {
@@ -71,6 +75,8 @@ pub(super) struct Scanner<'s, 'a> {
     round: Candidates,
     /// The blocks of the round whose lanes have been taken.
     taken_count: usize,
+    /// Scratch space: the first lane of a block, and a mask of its lanes.
+    lane_masks: Vec<(u32, u32)>,
 }
 
 impl<'s, 'a> Scanner<'s, 'a> {
@@ -91,7 +97,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
         let (query, mut list_scores) = (ListQuery::without_low_bits(query), Vec::new());
         query.centroid_query.compute_list_scores(instruction_set, arrays.centroids, &mut list_scores);
         let radius_weight = compute_radius_weight(&query, margin);
-        let (model, selected, scanned, max_bounds, pool, round, taken_count) = Default::default();
+        let (model, selected, scanned, max_bounds, pool, round, taken_count, lane_masks) = Default::default();
         Self {
             arrays,
             lane_mask,
@@ -106,6 +112,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
             pool,
             round,
             taken_count,
+            lane_masks,
         }
     }
 
@@ -134,7 +141,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
         }
     }
 
-    /// Scans those blocks that it has not scanned yet, and that hold nearly all of the best `rank` rows. 
+    /// Scans those blocks that it has not scanned yet, and that hold nearly all of the best `rank` rows.
     /// `deviation_factor` multiplies the calibrated deviations.
     #[inline(always)]
     pub fn scan_blocks(&mut self, instruction_set: InstructionSet, rank: f32, deviation_factor: f32) {
@@ -247,8 +254,8 @@ impl<'s, 'a> Scanner<'s, 'a> {
         }
     }
 
-    /// Drops the blocks below `threshold`. Returns the cutoff of the next round: a bound that about `count` of the
-    /// remaining lanes reach, matching or not, or else `threshold`.
+    /// Drops the blocks below `threshold`. Returns the cutoff of the next round: a bound that about `count`
+    /// lanes or blocks reach, matching or not, or else `threshold`.
     #[inline(always)]
     pub fn begin_round(&mut self, instruction_set: InstructionSet, threshold: f32, count: usize) -> f32 {
         let Self { scanned, pool, round, .. } = self;
@@ -262,24 +269,27 @@ impl<'s, 'a> Scanner<'s, 'a> {
         round.clear();
         instruction_set.select_candidates(pool, block_cutoff, f32::INFINITY, round);
         self.taken_count = 0;
-        let (mut low, mut high) = (block_cutoff, f32::NEG_INFINITY);
-        let mut cutoff = low;
+        if threshold > f32::NEG_INFINITY || round.len() * SIGN_BLOCK_ROWS <= 2 * count {
+            return block_cutoff;
+        }
         // In clustered data or in few blocks, the best blocks have many of the best lanes each.
-        for step in 0..if round.len() * SIGN_BLOCK_ROWS > 2 * count { MAX_BISECTION_STEPS } else { 0 } {
+        let (mut low, mut high) = (block_cutoff, f32::MIN);
+        let mut cutoff = f32::MAX;
+        round.get_scores().iter().for_each(|&bound| (cutoff, high) = (cutoff.min(bound), high.max(bound)));
+        for _ in (0..MAX_BISECTION_STEPS).take_while(|_| !should_stop(2 * round.len())) {
             let mut lane_count = 0;
             for &index in round.get_positions() {
                 lane_count += scanned[index as usize].find_lanes(instruction_set, cutoff).count_ones() as usize;
             }
-            if lane_count <= 2 * count && (step == 0 || lane_count >= count) || should_stop(2 * round.len()) {
-                return cutoff;
-            } else if step == 0 {
-                let offsets = round.get_positions().iter().map(|&index| scanned[index as usize].offset);
-                low = if low > f32::NEG_INFINITY { low } else { offsets.fold(f32::MAX, f32::min) };
-                high = round.get_scores().iter().copied().fold(low, f32::max);
-            } else if lane_count < count {
-                high = cutoff;
-            } else {
+            if lane_count > 2 * count {
                 low = cutoff;
+            } else if lane_count >= count * 3 / 4 || cutoff <= block_cutoff {
+                return cutoff;
+            } else {
+                high = cutoff;
+            }
+            if low == f32::NEG_INFINITY {
+                low = round.get_positions().iter().map(|&index| scanned[index as usize].offset).fold(high, f32::min);
             }
             cutoff = 0.5 * low + 0.5 * high;
         }
@@ -295,20 +305,26 @@ impl<'s, 'a> Scanner<'s, 'a> {
         if should_stop(20 * indexes.len()) {
             return None;
         }
-        let (mut taken_count, mut end) = (0, 0);
-        for &index in indexes {
-            let block = &mut self.scanned[index as usize];
+        // The address of each store is known early, so the blocks are processed in parallel.
+        let (mut taken_count, mut lane_count, mut end) = (0, 0, 0);
+        let (scanned, blocks) = (&mut self.scanned[..], self.selected.get_positions());
+        self.lane_masks.clear();
+        self.lane_masks.resize(indexes.len(), (0, 0));
+        for (lane_mask, &index) in self.lane_masks.iter_mut().zip(indexes) {
+            let block = &mut scanned[index as usize];
             let taken_lanes = block.find_lanes(instruction_set, cutoff);
             block.remaining_lanes ^= taken_lanes;
+            *lane_mask = (blocks[index as usize] * SIGN_BLOCK_ROWS as u32, taken_lanes & block.matching_lanes);
             taken_count += taken_lanes.count_ones() as usize;
-            let (mut mask, mut start) = (taken_lanes & block.matching_lanes, end);
-            let first_lane = self.selected.get_positions()[index as usize] * SIGN_BLOCK_ROWS as u32;
+            lane_count += lane_mask.1.count_ones() as usize;
+        }
+        lanes.resize(lane_count + UNCONDITIONAL_LANES, 0);
+        let output = &mut lanes[..];
+        for &(first_lane, mut mask) in &self.lane_masks {
+            let mut start = end;
             end += mask.count_ones() as usize;
-            if lanes.len() < end + UNCONDITIONAL_LANES {
-                lanes.resize(end + 2 * indexes.len() + UNCONDITIONAL_LANES, 0);
-            }
             loop {
-                for lane in &mut lanes[start..start + UNCONDITIONAL_LANES] {
+                for lane in &mut output[start..start + UNCONDITIONAL_LANES] {
                     *lane = first_lane + mask.trailing_zeros();
                     mask &= mask.wrapping_sub(1);
                 }
