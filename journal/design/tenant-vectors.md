@@ -48,6 +48,7 @@ A true threshold is worse than a predicted one, because one order statistic is n
 | A filter that keeps a distant region only raised the rank | Recall 0.89 on uniform vectors under `l2` | Such a filter also widens the margin, and passes deepen until the hits are stable: 0.98 |
 | Hard filters were noticed only by the share of matches among the best lanes | Recall 0.52 on Zipf clusters under `l2`. Rows of a high norm have wide bounds, so they look like the best | The eighth hit's score is compared with the model too: 0.99 |
 | A pass counted as stable after half a deviation more | Recall 0.93 on MiniLM with a region filter, where λ = 7 | Stable means 1.6 times the blocks without a change: 0.99 |
+| Under `dot`, the query kept its component along the rows' common mean | Recall 0.85 where that mean dominates. All queries then have the same hits, so the calibration has one sample | That component multiplies an exact bias of each row |
 | Each round searched its cutoff by counting lanes | 4 of 92 µs | Only the first round does |
 
 A fixed count of refined rows was planned. It would need a second calibration, and fails on duplicates and on filters that are tested late. A margin needs neither, since the

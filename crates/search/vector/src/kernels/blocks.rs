@@ -35,6 +35,7 @@ pub(crate) struct BlockSelection<'a> {
     pub shapes: &'a [[BlockShape; BLOCK_ROWS]],
     /// Empty if the scores have no biases.
     pub biases: &'a [[BFloat16; BLOCK_ROWS]],
+    pub bias_weight: f32,
     pub radius_weight: f32,
     pub minimum: f32,
 }
@@ -46,7 +47,7 @@ impl BlockSelection<'_> {
         let (shapes, scores) = (&self.shapes[group], &self.list_scores[group]);
         let mut means = map_lanes(|lane| shapes[lane].get_gain() * scores[lane]);
         if let Some(biases) = self.biases.get(group) {
-            means = map_lanes(|lane| means[lane] + biases[lane].to_f32());
+            means = map_lanes(|lane| means[lane] + biases[lane].to_f32() * self.bias_weight);
         }
         [means, map_lanes(|lane| means[lane] + shapes[lane].get_radius() * self.radius_weight)]
     }

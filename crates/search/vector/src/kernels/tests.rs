@@ -162,6 +162,7 @@ fn select_blocks_equals_the_reference() {
                 list_scores,
                 shapes,
                 biases,
+                bias_weight: 0.7,
                 radius_weight: 0.5,
                 minimum,
             };

@@ -250,9 +250,13 @@ impl<'a> ListEncoder<'a> {
     /// Sets the bias and the penalties of `block`. All rounding raises a row's bias.
     #[inline(always)]
     fn encode_biases(&mut self, block: usize, members: &[Projection]) {
-        let norms = members.iter().map(|member| self.source.norms[member.assignment.index as usize]);
-        let biases = norms.map(|norm| -0.5 * norm * norm);
-        let max_bias = BFloat16::round_toward_zero(biases.clone().fold(f32::MIN, f32::max));
+        let biases = members.iter().map(|member| self.source.get_bias(member.assignment.index as usize));
+        let max_bias = biases.clone().fold(f32::MIN, f32::max);
+        let max_bias = if max_bias > 0.0 {
+            BFloat16::round_away_from_zero(max_bias)
+        } else {
+            BFloat16::round_toward_zero(max_bias)
+        };
         let penalties = biases.map(|bias| max_bias.to_f32() - bias);
         let step = BFloat16::round_away_from_zero(penalties.clone().fold(f32::MIN_POSITIVE, f32::max) / 255.0);
         for (byte, penalty) in self.lists.penalties[block].iter_mut().zip(penalties) {

@@ -33,13 +33,15 @@ pub(crate) struct ByteRows {
     pub norms: Vec<f32>,
     /// The row of each, counted from the tenant's first row.
     pub rows: Vec<u32>,
+    /// Empty, or the bias of each in place of the one that follows from its norm.
+    pub biases: Vec<f32>,
 }
 
 impl ByteRows {
     /// Reserves memory for `count` byte rows of `length` bytes.
     pub fn new(length: usize, count: usize) -> Self {
         let (norms, rows) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        Self { length, bytes: Vec::with_capacity(length * count), norms, rows }
+        Self { length, bytes: Vec::with_capacity(length * count), norms, rows, biases: Vec::new() }
     }
 
     #[inline(always)]
@@ -55,6 +57,12 @@ impl ByteRows {
         prefetch(&self.bytes[(index + 1) * self.length - 1]);
         prefetch(&self.norms[index]);
         prefetch(&self.rows[index]);
+    }
+
+    /// Returns the part of the score of the row at `index` that does not depend on the query.
+    #[inline(always)]
+    pub fn get_bias(&self, index: usize) -> f32 {
+        self.biases.get(index).copied().unwrap_or_else(|| -0.5 * self.norms[index] * self.norms[index])
     }
 
     /// Adds the rotated residual at `index` to `sums`.

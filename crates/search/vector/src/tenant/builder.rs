@@ -11,7 +11,7 @@ use crate::kernels::{BLOCK_ROWS, BlockShape, LINE_BYTES, SIGN_BLOCK_ROWS};
 use crate::lists::{BFloat16, ByteRows, EncodedLists, RowLocation, compute_mean_list_rows, encode_lists};
 use crate::rotation::rotate_vector;
 use crate::segment::has_common_mean;
-use crate::space::{VectorSpace, compute_squared_norm};
+use crate::space::{VectorSpace, compute_dot_product, compute_squared_norm};
 
 /// The fewest vectors that get lists. Reading fewer byte rows takes less time than preparing a scan.
 const MIN_LISTED_VECTORS: usize = 384;
@@ -62,6 +62,9 @@ impl TenantVectorsWriter {
                 #[inline(always)]
                 |row, vector| {
                     vector.iter_mut().zip(&center).for_each(|(component, mean)| *component -= mean);
+                    if space.metric == Metric::Dot && !center.is_empty() {
+                        rows.biases.push(compute_dot_product(vector, &center) as f32);
+                    }
                     let norm = encode_byte_row(&space, vector, &mut byte_row);
                     rows.push_row(row, &byte_row, norm);
                 },
@@ -89,12 +92,12 @@ impl TenantVectorsWriter {
 
     fn write_tenant(&mut self, row_count: u32, center: &[f32], rows: &ByteRows) -> Layout {
         let (metric, has_center) = (self.space.metric, !center.is_empty());
-        let has_biases = metric == Metric::L2 || metric == Metric::Cosine && has_center;
+        let has_biases = metric == Metric::L2 || has_center;
         let lists = match rows.rows.len() {
             ..MIN_LISTED_VECTORS => {
                 TenantLists { lane_indexes: (0..rows.rows.len() as u32).collect(), ..Default::default() }
             }
-            _ => TenantLists::build(self.space, rows, center, has_biases),
+            _ => TenantLists::build(self.space, rows, has_biases),
         };
         let TenantLists { header, list_groups, encoded, lane_indexes } = lists;
         let layout = Layout {
@@ -167,10 +170,9 @@ struct TenantLists {
 }
 
 impl TenantLists {
-    fn build(space: VectorSpace, rows: &ByteRows, center: &[f32], has_biases: bool) -> Self {
+    fn build(space: VectorSpace, rows: &ByteRows, has_biases: bool) -> Self {
         let (instruction_set, row_count) = (space.instruction_set, rows.rows.len());
-        let mut calibrator =
-            (row_count >= MIN_CALIBRATED_VECTORS).then(|| Calibrator::new(rows, space.metric, center, has_biases));
+        let mut calibrator = (row_count >= MIN_CALIBRATED_VECTORS).then(|| Calibrator::new(rows, has_biases));
         let (mut locations, mut lane_indexes) = (vec![RowLocation::default(); row_count], Vec::new());
         let encoded = encode_lists(
             instruction_set,
@@ -211,7 +213,7 @@ fn summarize_lists(lists: &EncodedLists, rows: &ByteRows, lane_indexes: &[u32]) 
         for &index in
             lane_indexes[block * SIGN_BLOCK_ROWS..][..block_rows.into()].iter().take_while(|_| !lists.biases.is_empty())
         {
-            sums[2] -= 0.5 * f64::from(rows.norms[index as usize]).powi(2);
+            sums[2] += f64::from(rows.get_bias(index as usize));
         }
     }
     let mut groups = vec![ListGroup::zeroed(); totals.len().div_ceil(BLOCK_ROWS)];

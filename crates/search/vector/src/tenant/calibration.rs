@@ -4,7 +4,6 @@
 //! Each gets its true hits in all rows and in two samples of them, which stand for longer rankings and for filters.
 
 use bytemuck::{Pod, Zeroable};
-use raftsearch_model::Metric;
 
 use super::score_model::approximate_log2;
 use super::{ListGroup, ScoreModel};
@@ -79,8 +78,6 @@ impl Hits {
 /// Collects the queries while the lists are encoded.
 pub(super) struct Calibrator<'a> {
     rows: &'a ByteRows,
-    /// What a residual lacks to be the vector s of [`crate::search`]: the center under dot, and otherwise nothing.
-    query_center: &'a [f32],
     bias_weight: f32,
     /// One in this many rows yields two adjacent queries: its offset and its residual.
     stride: usize,
@@ -93,13 +90,12 @@ pub(super) struct Calibrator<'a> {
 }
 
 impl<'a> Calibrator<'a> {
-    pub fn new(rows: &'a ByteRows, metric: Metric, center: &'a [f32], has_biases: bool) -> Self {
+    pub fn new(rows: &'a ByteRows, has_biases: bool) -> Self {
         let row_count = rows.rows.len();
         let stride = row_count.div_ceil(row_count.isqrt().clamp(MIN_QUERY_COUNT, MAX_QUERY_COUNT)) | 1;
         let codes = CentroidCodes::new(rows.length, 2 * row_count.div_ceil(stride));
         let (queries, steps, exclusions) = Default::default();
-        let query_center = if metric == Metric::Dot { center } else { &[] };
-        Self { rows, query_center, bias_weight: f32::from(has_biases), stride, codes, queries, steps, exclusions }
+        Self { rows, bias_weight: f32::from(has_biases), stride, codes, queries, steps, exclusions }
     }
 
     /// Takes the row at `index` as queries, if it is in the sample.
@@ -114,7 +110,6 @@ impl<'a> Calibrator<'a> {
         let mut residual = vec![0.0; offset.len()];
         self.rows.add_residual(index, &mut residual);
         for (mut query, exclusion) in [(scaled_offset, cluster), (residual, !(index as u32))] {
-            query.iter_mut().zip(self.query_center).for_each(|(component, center)| *component += center);
             self.steps.push(self.codes.quantize_centroid(self.queries.len(), &mut query));
             self.queries.push(CentroidQuery::new(&query));
             self.exclusions.push(exclusion);
@@ -135,7 +130,7 @@ impl<'a> Calibrator<'a> {
         let (mut list_scores, mut distances) = (Vec::new(), <[[Vec<f32>; LEVEL_COUNT]; 2]>::default());
         for (index, query) in self.queries.iter().enumerate().filter(|(_, query)| query.deviation.is_normal()) {
             query.compute_list_scores(instruction_set, &lists.centroids.lines, &mut list_scores);
-            let model = ScoreModel::new(list_groups, &list_scores, query.deviation);
+            let model = ScoreModel::new(list_groups, &list_scores, query.deviation, 1.0);
             for (level, (hits, distances)) in level_hits.iter().zip(&mut distances[index % 2]).enumerate() {
                 let score = model.predict_score((HIT_COUNT << (LEVEL_BITS * level)) as f32);
                 for block in hits[index].blocks.into_iter().filter(|&block| block != u32::MAX).map(|it| it as usize) {
@@ -172,7 +167,7 @@ impl<'a> Calibrator<'a> {
                 |row| {
                     let (products, steps, thresholds) =
                         (&row.products[..count], &self.steps[..count], &mut thresholds[..count]);
-                    let bias = -0.5 * row.norm * row.norm * self.bias_weight;
+                    let bias = self.rows.get_bias(row.index as usize) * self.bias_weight;
                     let compute_score = |query: usize| row.scale_product(products[query]) * steps[query] + bias;
                     // Few rows are a hit so far of any query, and this loop stores nothing.
                     let mut better_count = 0;

@@ -2,7 +2,10 @@
 //!
 //! They have the [lists](crate::lists) of a segment. A *lane* is a position in the blocks of those lists, and the byte
 //! rows are in the order of the lanes, so a search reads which row a lane has only for its best candidates. The
-//! [`ScoreModel`] tells for each query which blocks to scan. See `journal/design/tenant-vectors.md`.
+//! [`ScoreModel`] tells for each query which blocks to scan.
+//!
+//! Under dot, the bias of a row with a center is its residual's product with that center. A query then loses its component
+//! along the center, which would otherwise give all queries the same errors. See `journal/design/tenant-vectors.md`.
 
 mod builder;
 mod calibration;

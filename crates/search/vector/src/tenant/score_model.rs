@@ -58,16 +58,17 @@ pub(crate) struct ScoreModel {
 
 impl ScoreModel {
     /// `list_scores` has the query's product with each centroid, and `deviation` is that of its product with a random
-    /// unit vector.
+    /// unit vector. `bias_weight` multiplies the biases.
     #[inline(always)]
-    pub fn new(list_groups: &[ListGroup], list_scores: &[Lanes], deviation: f32) -> Self {
+    pub fn new(list_groups: &[ListGroup], list_scores: &[Lanes], deviation: f32, bias_weight: f32) -> Self {
         let mut groups = Vec::with_capacity(list_groups.len());
         let ([mut min_means, mut first_scores], mut max_deviations) =
             ([[f32::MAX; BLOCK_ROWS], [f32::MIN; BLOCK_ROWS]], [0.0; BLOCK_ROWS]);
         for (lists, scores) in list_groups.iter().zip(list_scores) {
             // Without this barrier, LLVM vectorizes across groups with gathers instead of within each group.
             std::hint::black_box(());
-            let means = map_lanes(|lane| lists.gains[lane].to_f32() * scores[lane] + lists.biases[lane].to_f32());
+            let means =
+                map_lanes(|lane| lists.gains[lane].to_f32() * scores[lane] + lists.biases[lane].to_f32() * bias_weight);
             let deviations = map_lanes(|lane| lists.radii[lane].to_f32() * deviation + UNDERFLOW_ERROR);
             min_means = map_lanes(|lane| select_min(min_means[lane], means[lane]));
             max_deviations = map_lanes(|lane| select_max(max_deviations[lane], deviations[lane]));
@@ -172,7 +173,7 @@ mod tests {
             [group.gains[lane], group.radii[lane]] = [mean, radius].map(BFloat16::round_toward_zero);
             group.row_counts[lane] = row_count;
         }
-        ScoreModel::new(&[group], &[[1.0; BLOCK_ROWS]], 1.0)
+        ScoreModel::new(&[group], &[[1.0; BLOCK_ROWS]], 1.0, 1.0)
     }
 
     #[test]

@@ -81,6 +81,7 @@ impl Tenant {
 #[test]
 fn recall_is_high_for_every_distribution_metric_and_filter() {
     const ROW_COUNT: usize = 9000;
+    let mut recalls = Vec::new();
     for (seed, distribution) in (0..).zip(ALL_DISTRIBUTIONS) {
         for (metric, dimensions) in ALL_METRICS.into_iter().zip([64, 40, 130].into_iter().cycle().skip(seed as usize)) {
             let mut generator = Generator::new(distribution, dimensions, seed);
@@ -97,10 +98,13 @@ fn recall_is_high_for_every_distribution_metric_and_filter() {
             ];
             for (name, is_matching) in filters {
                 let (recall, _) = tenant.measure_recall(&queries, &is_matching);
-                assert!(recall >= 0.95, "recall {recall} for {distribution:?}, {metric:?}, filter {name}");
+                recalls.push((recall, distribution, metric, name));
             }
         }
     }
+    recalls.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let mean = recalls.iter().map(|case| case.0).sum::<f64>() / recalls.len() as f64;
+    assert!(recalls[0].0 >= 0.95 && mean >= 0.98, "mean {mean}, lowest {:.3?}", &recalls[..5]);
 }
 
 #[test]

@@ -6,10 +6,9 @@
 mod refinement;
 mod scanner;
 
-use raftsearch_model::Metric;
 use raftsearch_runtime::should_stop;
 use refinement::Refinement;
-use scanner::Scanner;
+use scanner::{ScanForm, Scanner};
 
 use super::byte_stage::ByteStage;
 use super::margins::PROMISED_RANKS;
@@ -103,12 +102,8 @@ impl<'a> TenantStage<'a> {
                     match_count as f32 / rows.len() as f32,
                     space.padded_dimensions / SLICE_DIMENSIONS,
                 );
-                let (query, mut constant) = byte_stage.forms.get_difference(form_index);
-                if space.metric == Metric::Cosine && arrays.center.is_empty() {
-                    // Every row has this bias.
-                    constant -= 0.5;
-                }
-                let mut scanner = Scanner::new(instruction_set, &arrays, self.lane_mask, query, constant, plan.margin);
+                let form = ScanForm::new(space.metric, byte_stage.forms.get_difference(form_index), arrays.center);
+                let mut scanner = Scanner::new(instruction_set, &arrays, self.lane_mask, &form, plan.margin);
                 self.run_passes(instruction_set, plan, &mut scanner, &mut refinement, byte_stage);
                 scanner.count_blocks()
             },

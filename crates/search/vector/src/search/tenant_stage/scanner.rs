@@ -1,6 +1,9 @@
 //! Selects blocks, scans their signs into one byte per lane, and hands out the lanes by descending bound.
 
+use std::borrow::Cow;
+
 use raftsearch_blockfile::{prefetch, prefetch_slice};
+use raftsearch_model::Metric;
 use raftsearch_runtime::should_stop;
 
 use crate::encoding::{get_code_model, round_to_byte};
@@ -11,6 +14,7 @@ use crate::kernels::{
 use crate::search::list_query::ListQuery;
 use crate::search::list_scanner::{COMMON_ERROR, apply_penalties, compute_levels, prefetch_signs};
 use crate::search::selection::find_cutoff;
+use crate::space::{compute_dot_product, compute_squared_norm};
 use crate::tenant::{Arrays, BlockFill, ScoreModel};
 
 /// How far ahead of the scan its blocks are prefetched.
@@ -50,6 +54,33 @@ impl ScannedBlock {
     }
 }
 
+/// A bound is `constant`, plus a row's bias times `bias_weight`, plus the product of its residual with `query`.
+pub(super) struct ScanForm<'a> {
+    query: Cow<'a, [f32]>,
+    constant: f32,
+    bias_weight: f32,
+}
+
+impl<'a> ScanForm<'a> {
+    /// `difference` and `constant` are those of the byte rows, which are relative to `center` unless it is empty.
+    #[inline(always)]
+    pub fn new(metric: Metric, (difference, constant): (&'a [f32], f32), center: &[f32]) -> Self {
+        match metric {
+            Metric::Dot if !center.is_empty() => {
+                let projection = compute_dot_product(difference, center) / compute_squared_norm(center);
+                let bias_weight = projection.clamp(0.0, f32::MAX.into()) as f32;
+                let query = difference.iter().zip(center).map(|(query, center)| query - bias_weight * center).collect();
+                Self { query, constant, bias_weight }
+            }
+            // Every row has the same bias.
+            Metric::Cosine if center.is_empty() => {
+                Self { query: difference.into(), constant: constant - 0.5, bias_weight: 0.0 }
+            }
+            _ => Self { query: difference.into(), constant, bias_weight: 1.0 },
+        }
+    }
+}
+
 /// Returns the bound of level 0 for a radius of 1, with a `margin` in standard deviations of the error.
 #[inline(always)]
 fn compute_radius_weight(query: &ListQuery, margin: f32) -> f32 {
@@ -64,6 +95,7 @@ pub(super) struct Scanner<'s, 'a> {
     /// What a bound adds to the mean score of a block, and to that for each unit of its radius.
     constant: f32,
     radius_weight: f32,
+    bias_weight: f32,
     list_scores: Vec<[f32; BLOCK_ROWS]>,
     model: Option<ScoreModel>,
     /// The mean score and the position of each selected block, and the result of its scan.
@@ -80,21 +112,20 @@ pub(super) struct Scanner<'s, 'a> {
 }
 
 impl<'s, 'a> Scanner<'s, 'a> {
-    /// A score is `constant` plus a bias plus a product with `query`. A bound adds `margin` standard deviations of its error.
+    /// A bound adds `margin` standard deviations of its error.
     #[inline(always)]
     pub fn new(
         instruction_set: InstructionSet,
         arrays: &'s Arrays<'a>,
         lane_mask: &'a [u32],
-        query: &[f32],
-        constant: f32,
+        form: &ScanForm<'_>,
         margin: f32,
     ) -> Self {
         prefetch_slice(arrays.centroids);
         prefetch_slice(arrays.list_groups);
         prefetch_slice(arrays.shapes);
         prefetch_slice(arrays.biases);
-        let (query, mut list_scores) = (ListQuery::without_low_bits(query), Vec::new());
+        let (query, mut list_scores) = (ListQuery::without_low_bits(&form.query), Vec::new());
         query.centroid_query.compute_list_scores(instruction_set, arrays.centroids, &mut list_scores);
         let radius_weight = compute_radius_weight(&query, margin);
         let (model, selected, scanned, max_bounds, pool, round, taken_count, lane_masks) = Default::default();
@@ -102,7 +133,8 @@ impl<'s, 'a> Scanner<'s, 'a> {
             arrays,
             lane_mask,
             query,
-            constant,
+            constant: form.constant,
+            bias_weight: form.bias_weight,
             radius_weight,
             list_scores,
             model,
@@ -163,7 +195,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
         let (header, mut minimum, mut radius_weight) = (&arrays.headers[0], f32::NEG_INFINITY, 0.0);
         if let Some((rank, deviations)) = header.calibration.find_limits(rank, arrays.row_lanes.len()) {
             if self.model.is_none() {
-                self.model = Some(ScoreModel::new(arrays.list_groups, &self.list_scores, deviation));
+                self.model = Some(ScoreModel::new(arrays.list_groups, &self.list_scores, deviation, self.bias_weight));
             }
             if let Some(model) = &self.model {
                 (minimum, radius_weight) = (model.predict_score(rank), deviations * deviation_factor * deviation);
@@ -181,6 +213,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
                 list_scores: &self.list_scores,
                 shapes: &arrays.shapes[first_block as usize..].as_chunks().0[..group_count],
                 biases: arrays.biases.get(first_block as usize..).unwrap_or_default().as_chunks().0,
+                bias_weight: self.bias_weight,
                 radius_weight,
                 minimum,
             };
@@ -239,7 +272,7 @@ impl<'s, 'a> Scanner<'s, 'a> {
                 levels[lane] = levels[lane].max(min_level) & lane_masks[lane];
             }
             if let Some(penalties) = penalties.get(block) {
-                apply_penalties(&mut levels, penalties, penalty_steps[block].to_f32(), weight);
+                apply_penalties(&mut levels, penalties, penalty_steps[block].to_f32() * self.bias_weight, weight);
             }
             let offset =
                 mean + constant + radius * (radius_weight + coherence_weight * f32::from(fill.get_coherence()));
