@@ -2,7 +2,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -13,11 +14,13 @@ use crate::arguments::{RunOptions, Share};
 use crate::http::Endpoints;
 use crate::profiling::ProfileSampler;
 use crate::reindexing::Generations;
-use crate::report::Checks;
+use crate::report::{Checks, ClassMinutes};
 use crate::verification::Sample;
 use crate::write_log::WriteLog;
 
 const TOKENS_PER_AGENT: usize = 3;
+/// See [`Corpus::get_search_index`].
+const SEARCH_PERIOD: Duration = Duration::from_secs(300);
 
 pub(crate) struct Driver {
     pub options: RunOptions,
@@ -30,6 +33,10 @@ pub(crate) struct Driver {
     pub write_log: WriteLog,
     pub profile_sampler: ProfileSampler,
     pub checks: Mutex<Checks>,
+    pub classes: Mutex<ClassMinutes>,
+    /// The number of phases that have begun.
+    pub phase_count: AtomicUsize,
+    start_time: Instant,
     pub samples: Mutex<Vec<Sample>>,
     pub next_search_index: AtomicU64,
     pub next_write_index: AtomicU64,
@@ -72,6 +79,9 @@ impl Driver {
             write_log: WriteLog::new(options.corpus.documents),
             profile_sampler: ProfileSampler::default(),
             checks: Mutex::default(),
+            classes: Mutex::default(),
+            phase_count: AtomicUsize::new(0),
+            start_time: Instant::now(),
             samples: Mutex::default(),
             next_search_index: AtomicU64::new(0),
             next_write_index: AtomicU64::new(0),
@@ -90,8 +100,9 @@ impl Driver {
 
     /// Returns the index of this instance's next search. `traffic_fraction` must not be 0.
     pub fn take_search_index(&self) -> u64 {
+        let period = self.start_time.elapsed().as_secs() / SEARCH_PERIOD.as_secs();
         loop {
-            let index = self.next_search_index.fetch_add(1, Relaxed);
+            let index = self.corpus.get_search_index(period, self.next_search_index.fetch_add(1, Relaxed));
             if self.is_tenant_driven(self.corpus.get_search_tenant(index)) {
                 return index;
             }
