@@ -52,6 +52,14 @@ test("returns the stored vectors of each type as arrays", async () => {
   }
 });
 
+test("returns the profile of a search on request", async () => {
+  const session = await createSession();
+  await session.put("1", { text: "refund" });
+  const { profile, took_ms } = await session.search({ text: "refund", profile: true });
+  assert.deepEqual([profile.total_ms, profile.nodes[0].stage], [took_ms, "gather"]);
+  assert.equal((await session.search({ text: "refund" })).profile, undefined);
+});
+
 test("patches, searches and scrolls chunks", async () => {
   const session = await createSession();
   const chunks = [
