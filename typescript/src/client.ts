@@ -1,13 +1,19 @@
 // The calls that concern the cluster and whole collections.
 
 import { Collection, formatCollectionPath } from "./collection.js";
-import { encodeJson, escapeSegment } from "./encoding.js";
+import { checkIdentifier, encodeJson, escapeSegment } from "./encoding.js";
 import { Transport } from "./transport.js";
 import type { ClientOptions, Schemas, TenantOptions } from "./types.js";
 import { createArgumentError } from "./values.js";
 
 const DEFAULT_URL = "http://127.0.0.1:7701";
 const ADMINISTRATION_TIMEOUT_MS = 60_000;
+
+/** A `tenant` that is present but undefined is refused, because the call would act on the whole collection. */
+function selectRoleScope(options: TenantOptions): TenantOptions {
+  if ("tenant" in options) checkIdentifier("tenant", options.tenant);
+  return options;
+}
 
 /** A connection pool to a cluster. It fails over between nodes, and retries writes under idempotency keys. */
 export class Client {
@@ -79,6 +85,25 @@ export class Client {
     return (await this.#readResource<Schemas["ShardList"]>(`${formatCollectionPath(name)}/shards`, options)).shards;
   }
 
+  /** Returns the role of a collection or of its `tenant`, and the progress of its follower. */
+  async getRole(name: string, options: TenantOptions = {}): Promise<Schemas["RoleStatus"]> {
+    return this.#readResource(`${formatCollectionPath(name)}/role`, selectRoleScope(options));
+  }
+
+  /** Sets the role of a collection or of its `tenant`. Afterward no write that the role rules out is applied. */
+  async setRole(
+    name: string,
+    request: Schemas["RoleRequest"],
+    options: TenantOptions = {},
+  ): Promise<Schemas["RoleStatus"]> {
+    return this.#sendChange("PUT", `${formatCollectionPath(name)}/role`, request, selectRoleScope(options));
+  }
+
+  /** Stores how far the follower of a standby has got. */
+  async reportProgress(name: string, progress: Schemas["FollowerProgress"]): Promise<void> {
+    await this.#sendChange("PUT", `${formatCollectionPath(name)}/role/progress`, progress);
+  }
+
   /** Creates an alias, or moves it to another collection atomically. */
   async setAlias(alias: string, collection: string): Promise<void> {
     await this.#sendChange("PUT", `/v1/aliases/${escapeSegment("alias", alias)}`, { collection });
@@ -118,10 +143,11 @@ export class Client {
     return this.#transport.sendIdempotent({ method: "GET", path, parameters, timeoutMs: ADMINISTRATION_TIMEOUT_MS });
   }
 
-  #sendChange<T>(method: string, path: string, body?: object): Promise<T> {
+  #sendChange<T>(method: string, path: string, body?: object, parameters?: object): Promise<T> {
     return this.#transport.sendMutation({
       method,
       path,
+      parameters,
       timeoutMs: ADMINISTRATION_TIMEOUT_MS,
       body: body && encodeJson(body),
     });

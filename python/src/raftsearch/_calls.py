@@ -31,6 +31,8 @@ from ._types import (
     Identifier,
     Json,
     ReindexStatus,
+    Role,
+    RoleStatus,
     ScrollOptions,
     ScrollPage,
     SearchOptions,
@@ -89,8 +91,9 @@ def _create_cancellation_error(name: str, info: CollectionInfo) -> RaftsearchErr
 
 
 def _parse_collection(body: Json) -> CollectionInfo:
-    reindex = body.get("reindex")
-    return parse_result(CollectionInfo, body | {"reindex": reindex and parse_result(ReindexStatus, reindex)})
+    parts = {"reindex": ReindexStatus, "role": RoleStatus}
+    parsed = {name: parse_result(result_type, body[name]) for name, result_type in parts.items() if body.get(name)}
+    return parse_result(CollectionInfo, body | parsed)
 
 
 def _fetch_initial_token(cluster: Cluster, collection_path: str) -> Call[str]:
@@ -132,6 +135,7 @@ class ClusterCalls:
         max_shard_documents: int | None = None,
         analyzer: str = "standard",
         field_weights: Mapping[str, float] | None = None,
+        role: Role = "primary",
     ) -> Call[CollectionInfo]:
         """Create a collection. Repeating it with equal settings succeeds.
 
@@ -142,6 +146,7 @@ class ClusterCalls:
         # Nodes of release 0.3.0 refuse these fields.
         settings |= {} if vector_type == "f32" else {"vector_type": vector_type}
         settings |= {} if max_shard_documents is None else {"max_shard_documents": max_shard_documents}
+        settings |= {} if role == "primary" else {"role": role}
         if routing != "hash" or tenant_sizes:
             settings |= {"routing": routing, "tenant_sizes": dict(tenant_sizes or {})}
         body = encode_json(
@@ -271,6 +276,31 @@ class ClusterCalls:
         """
         path = f"{_format_collection_path(name)}/shards"
         return list((yield from self._send("GET", path, digest=digest, tenant=tenant))["shards"])
+
+    def _get_role(self, name: str, *, tenant: Identifier | None = None) -> Call[RoleStatus]:
+        """Return the role of a collection or of its `tenant`, and the progress of its follower."""
+        path = f"{_format_collection_path(name)}/role"
+        return parse_result(RoleStatus, (yield from self._send("GET", path, tenant=_format_tenant(tenant))))
+
+    def _set_role(
+        self,
+        name: str,
+        role: Role,
+        *,
+        tenant: Identifier | None = None,
+        follower: str | None = None,
+        replaces: str | None = None,
+        if_role: Role | None = None,
+        if_change_id: str | None = None,
+    ) -> Call[RoleStatus]:
+        """Set the role of a collection or of its `tenant`. Afterward no write that the role rules out is applied."""
+        conditions = {"replaces": replaces, "if_role": if_role, "if_change_id": if_change_id}
+        path, body = f"{_format_collection_path(name)}/role", encode_json({"role": role, "follower": follower, **conditions})
+        return parse_result(RoleStatus, (yield from self._send("PUT", path, body, tenant=_format_tenant(tenant))))
+
+    def _report_progress(self, name: str, progress: Json) -> Call[None]:
+        """Store how far the follower of a standby has got."""
+        yield from self._send("PUT", f"{_format_collection_path(name)}/role/progress", encode_json(progress))
 
     def _set_alias(self, alias: str, collection: str) -> Call[None]:
         """Create an alias, or move it to another collection atomically."""

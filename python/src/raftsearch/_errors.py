@@ -9,6 +9,7 @@ _TRANSIENT_CODES = frozenset(
 REJECTION_CODES = frozenset({"invalid_request", "not_found", "version_conflict", "idempotency_conflict", "too_large"})
 ERROR_CODES = _TRANSIENT_CODES.union(
     REJECTION_CODES,
+    {"not_primary"},
     {"invalid_token", "unauthenticated", "forbidden", "collection_not_found", "already_exists", "cursor_expired"},
 )
 
@@ -79,6 +80,10 @@ class CursorExpiredError(ApiError):
     """The change feed cannot continue from the cursor without omitting a change."""
 
 
+class NotPrimaryError(ApiError):
+    """The collection or the tenant is a standby. The request was not applied."""
+
+
 class OutcomeUnknownError(ApiError):
     """The write may or may not have been applied."""
 
@@ -93,6 +98,7 @@ def parse_error(error: Mapping[str, Any]) -> ApiError:
         "version_conflict": VersionConflictError,
         "outcome_unknown": OutcomeUnknownError,
         "cursor_expired": CursorExpiredError,
+        "not_primary": NotPrimaryError,
     }
     result = classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))
     result.token = error.get("token")

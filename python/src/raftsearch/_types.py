@@ -158,6 +158,21 @@ class ReindexStatus:
     routing: Literal["hash", "tenant"] = "hash"
 
 
+Role = Literal["primary", "standby"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoleStatus:
+    """The role of a collection or a tenant. `progress` is the last report of a standby's follower."""
+
+    role: Role
+    is_fenced: bool
+    change_id: str | None = None
+    follower: str | None = None
+    progress: Json | None = None
+    last_purge_index: int | None = None
+
+
 @dataclass(frozen=True, kw_only=True)
 class CollectionInfo:
     """A collection's settings. Only `get_collection` returns `document_count`.
@@ -181,6 +196,7 @@ class CollectionInfo:
     reindex: ReindexStatus | None = None
     reindex_error: str | None = None
     reindex_recommendation: str | None = None
+    role: RoleStatus | None = None
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -110,6 +110,19 @@ test("a session continues after a reindex and the move of its alias", async () =
   assert.ok(!(await client.listCollections()).includes(first.name));
 });
 
+test("demotes and promotes a tenant", async () => {
+  const session = await createSession({ multi_tenant: true });
+  const options = { tenant: "acme" };
+  await assert.rejects(client.setRole(session.name, { role: "standby" }, { tenant: undefined }), TypeError);
+  await client.setRole(session.name, { role: "standby", follower: "f1" }, options);
+  await assert.rejects(session.put("1", {}, options), { code: "not_primary" });
+  await client.reportProgress(session.name, { follower: "f1", state: "copying" });
+  assert.equal((await client.getRole(session.name, options)).progress.state, "copying");
+  assert.equal((await client.getRole(session.name)).role, "primary");
+  await client.setRole(session.name, { role: "primary" }, options);
+  await session.put("1", {}, options);
+});
+
 test("reports wrong credentials", async () => {
   assert.equal((await client.getNodes()).length, 3);
   await assert.rejects(new Client(undefined, { apiKey: "wrong" }).listKeys(), { code: "unauthenticated" });

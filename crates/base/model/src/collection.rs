@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
-use crate::{CollectionId, FieldWeights, ReindexStatus, Routing, RoutingKey, VectorType};
+use crate::{CollectionId, FieldWeights, ReindexStatus, Role, RoleStatus, Routing, RoutingKey, VectorType};
 
 /// How vectors are compared. A higher score is always better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -65,6 +65,9 @@ pub struct CollectionRequest {
     /// The `initial_shards` of the collection that a restore copies. It needs cluster version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_shards: Option<u32>,
+    /// The role with which a new collection begins; by default `primary`. A `standby` begins in an epoch above 0.
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "Role::is_primary")]
+    pub role: Role,
     /// The restore that creates the collection at cluster version 3, which has no restore jobs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<RestoreStatus>,
@@ -113,6 +116,7 @@ impl CollectionRequest {
             field_weights: FieldWeights::new(),
             first_epoch: 0,
             initial_shards: None,
+            role: Role::Primary,
             restore: None,
         }
     }
@@ -186,4 +190,6 @@ pub struct CollectionInfo {
     pub last_merge_index: Option<u64>,
     /// The restore that created the collection.
     pub restore: Option<RestoreStatus>,
+    /// The role, unless it has never been set.
+    pub role: Option<RoleStatus>,
 }

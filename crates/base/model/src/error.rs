@@ -49,6 +49,8 @@ pub enum ErrorCode {
     DiskFull,
     /// The change feed cannot continue from a cursor without omitting a change.
     CursorExpired,
+    /// The collection or the tenant is a standby. The request was not applied.
+    NotPrimary,
 }
 
 impl ErrorCode {
@@ -59,7 +61,7 @@ impl ErrorCode {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound | Self::CollectionNotFound => 404,
-            Self::VersionConflict | Self::AlreadyExists | Self::IdempotencyConflict => 409,
+            Self::VersionConflict | Self::AlreadyExists | Self::IdempotencyConflict | Self::NotPrimary => 409,
             Self::CursorExpired => 410,
             Self::TooLarge => 413,
             Self::Overloaded => 429,

@@ -17,7 +17,7 @@ const MAX_JOB_ID_BYTES: usize = 32;
 /// No name of a collection or an alias has this character.
 const JOB_SEPARATOR: char = '@';
 
-/// Returns the name under which the restore job `job_id` writes to the collection `name`.
+/// Returns the name under which the restore job or follower `job_id` writes to the collection `name`.
 pub fn format_write_name(name: &str, job_id: &str) -> String {
     format!("{name}{JOB_SEPARATOR}{job_id}")
 }
@@ -25,6 +25,15 @@ pub fn format_write_name(name: &str, job_id: &str) -> String {
 /// Returns the arguments of [`format_write_name`], or `None` for any other name.
 pub fn parse_write_name(write_name: &str) -> Option<(&str, &str)> {
     write_name.split_once(JOB_SEPARATOR)
+}
+
+/// Checks the `id` of a restore job or a follower, which messages call `name`.
+pub(crate) fn check_writer_id(name: &str, id: &str) -> Result<()> {
+    check_limit(format_args!("the byte length of {name}"), id.len(), MAX_JOB_ID_BYTES)?;
+    if id.is_empty() || !id.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+        return Err(Error::invalid_request(format!("{name} is {id:?}, but must consist of ASCII letters and digits")));
+    }
+    Ok(())
 }
 
 /// The part of a backup that a restore was asked for.
@@ -92,11 +101,7 @@ pub struct RestoreRequest {
 impl RestoreRequest {
     /// Checks the request of the job `job_id`, as far as that does not depend on the cluster.
     pub fn check(&self, job_id: &str) -> Result<()> {
-        check_limit("the byte length of the restore job's `id`", job_id.len(), MAX_JOB_ID_BYTES)?;
-        if job_id.is_empty() || !job_id.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
-            let message = format!("the restore job's `id` is {job_id:?}, but must consist of ASCII letters and digits");
-            return Err(Error::invalid_request(message));
-        }
+        check_writer_id("the restore job's `id`", job_id)?;
         if self.collections.is_empty() {
             return Err(Error::invalid_request("`collections` is empty"));
         }

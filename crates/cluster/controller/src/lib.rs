@@ -10,6 +10,7 @@ mod placement;
 mod reindex;
 mod removal_probes;
 mod restore_fences;
+mod role_fences;
 mod split;
 mod split_policy;
 
@@ -20,6 +21,7 @@ use raftsearch_replica::Service;
 use tokio::sync::Notify;
 
 pub use self::restore_fences::{commit_restore_fence, fence_generations};
+pub use self::role_fences::commit_role_fence;
 
 /// Runs the tasks of the metadata leader, and this node's part of each reindex and split.
 pub async fn run_controller(member: &MemberContext, service: &Service) -> Infallible {
@@ -49,6 +51,7 @@ pub async fn run_controller(member: &MemberContext, service: &Service) -> Infall
         split_policy::split_large_shards(member, &size_signal),
         expiry::expire_records(member),
         restore_fences::commit_remaining_fences(member),
+        role_fences::commit_remaining_fences(member),
     )
     .0
 }

@@ -97,7 +97,7 @@ impl Coordinator {
         let start = self.runtime.now();
         let write = &BulkWrite { coordinator: self, routes, idempotency_key, is_throttled, start, deadline };
         let mut results = Vec::with_capacity(line_numbers.len());
-        let mut batches = BTreeMap::<ShardId, (Vec<usize>, Vec<Cow<Operation>>)>::new();
+        let mut batches = BTreeMap::<(ShardId, bool), (Vec<usize>, Vec<Cow<Operation>>)>::new();
         for &line in line_numbers {
             let operation = &operations[line];
             let check = match routes.generation.is_retired {
@@ -106,14 +106,15 @@ impl Coordinator {
             };
             match check.and_then(|()| routes.settings.convert_operation(operation)) {
                 Ok(operation) => {
-                    let batch = batches.entry(routes.shard_map.find_shard(&operation.key)).or_default();
+                    let is_refused = routes.check_role(Some(&operation.key.tenant)).is_err();
+                    let batch = batches.entry((routes.shard_map.find_shard(&operation.key), is_refused)).or_default();
                     batch.0.push(line);
                     batch.1.push(operation);
                 }
                 Err(error) => results.push((line, Err(error))),
             }
         }
-        let writes = batches.into_iter().map(|(shard, (lines, operations))| async move {
+        let writes = batches.into_iter().map(|((shard, _), (lines, operations))| async move {
             let operations = Vec::from_iter(operations.iter().map(AsRef::as_ref));
             let results = write.write_batch(shard, &operations, &lines).await;
             lines.into_iter().zip(results)

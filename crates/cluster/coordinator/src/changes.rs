@@ -236,7 +236,7 @@ impl Coordinator {
     }
 
     /// Like [`Self::get_all_read_indexes`], with 0 for each shard outside `span`.
-    pub(crate) async fn get_span_read_indexes(
+    pub async fn get_span_read_indexes(
         &self,
         routes: &CollectionRoutes,
         span: &Span,

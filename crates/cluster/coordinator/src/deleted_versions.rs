@@ -8,7 +8,7 @@ use raftsearch_model::{
     VersionPage,
 };
 use raftsearch_runtime::Instant;
-use raftsearch_shard::{Command, DeletedVersion, WriteOrigin, decode_output};
+use raftsearch_shard::{Command, DeletedVersion, WriteOrigin, attach_role_index, decode_output};
 
 use crate::changes::open_cursor;
 use crate::protocol::{LeaderAction, Request, Response};
@@ -58,6 +58,7 @@ impl Coordinator {
         origin: Option<&WriteOrigin>,
         deadline: Instant,
     ) -> Result<Vec<Token>> {
+        routes.check_role(None)?;
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         for &version in versions {
             let mut add_version = |shard| batches.entry(shard).or_default().push(version.into());
@@ -86,6 +87,7 @@ impl Coordinator {
         generation: u64,
         deadline: Instant,
     ) -> Result<Token> {
+        routes.check_role(Some(tenant))?;
         let command = Command::RaiseVersions(vec![DeletedVersion::from_copy_generation(tenant, generation)]);
         let proposals =
             routes.shard_map.iter_shards().map(|shard| self.raise_versions(routes, shard, command.clone(), deadline));
@@ -102,7 +104,7 @@ impl Coordinator {
         command: Command,
         deadline: Instant,
     ) -> Result<(ShardId, LogIndex)> {
-        let action = LeaderAction::Propose(command.encode());
+        let action = LeaderAction::Propose(attach_role_index(command.encode(), routes.generation.roles.index));
         let reply = self.offer_to_leader(routes.get_group(shard), action, deadline, deadline).await;
         let reply = reply.map_err(|failure| routes.describe_write_failure(shard, failure))?;
         decode_output(&reply.output).map(|_| (shard, reply.index))

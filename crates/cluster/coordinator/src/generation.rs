@@ -35,6 +35,8 @@ pub struct Generation {
     pub retired_routes: Vec<Arc<CollectionRoutes>>,
     /// The children of the splits that have not ended, which may not have been derived yet.
     pub new_children: Vec<ShardId>,
+    /// Who may access the documents.
+    pub roles: crate::RoleView,
 }
 
 impl PartialEq for Generation {
@@ -42,6 +44,7 @@ impl PartialEq for Generation {
         (self.is_closed, self.is_retired, &self.lineage) == (other.is_closed, other.is_retired, &other.lineage)
             && self.has_parent_groups == other.has_parent_groups
             && self.new_children == other.new_children
+            && self.roles == other.roles
             && self.retired_routes.iter().map(Arc::as_ptr).eq(other.retired_routes.iter().map(Arc::as_ptr))
     }
 }
@@ -65,11 +68,15 @@ impl CollectionRoutes {
             for routes in target.generation.retired_routes.iter().map(AsRef::as_ref).chain([target]) {
                 let generation =
                     Generation { is_retired: true, is_earlier_alias_target: true, ..Generation::default() };
-                retired_routes.push(Arc::new(Self { generation, ..routes.derive_routes(routes.settings.clone())? }));
+                retired_routes.push(Arc::new(routes.derive_generation_routes(generation)?));
             }
         }
         retired_routes.extend_from_slice(&self.generation.retired_routes);
-        let generation = Generation { retired_routes, ..self.generation.clone() };
+        self.derive_generation_routes(Generation { retired_routes, ..self.generation.clone() })
+    }
+
+    /// Returns routes to the same shards, with `generation`.
+    pub(crate) fn derive_generation_routes(&self, generation: Generation) -> Result<Self> {
         Ok(Self { generation, ..self.derive_routes(self.settings.clone())? })
     }
 

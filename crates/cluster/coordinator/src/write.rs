@@ -5,8 +5,8 @@ use raftsearch_model::{Error, ErrorCode, LogIndex, Operation, Result, ShardId, W
 use raftsearch_routing::StaleRoute;
 use raftsearch_runtime::Instant;
 use raftsearch_shard::{
-    AttemptId, Command, Fence, Idempotency, IdempotencyScope, WriteOrigin, decode_output, encode_keyed_write,
-    encode_lookup, is_lookup_entry,
+    AttemptId, Command, Fence, Idempotency, IdempotencyScope, WriteOrigin, attach_role_index, decode_output,
+    encode_keyed_write, encode_lookup, is_lookup_entry,
 };
 
 use crate::protocol::LeaderAction;
@@ -93,13 +93,22 @@ impl Coordinator {
         metadata_index: LogIndex,
         deadline: Instant,
     ) -> Result<()> {
+        let origin = WriteOrigin::default().with_restore_resolution(metadata_index);
+        self.commit_fence(routes, routes.shard_map.get_full_span().get_shards(), origin, deadline).await
+    }
+
+    /// Commits a lookup of no key in `shards`. Its only effects are the fences of `origin` and of the role index of `routes`.
+    pub(crate) async fn commit_fence(
+        &self,
+        routes: &CollectionRoutes,
+        shards: &[ShardId],
+        origin: WriteOrigin,
+        deadline: Instant,
+    ) -> Result<()> {
         let scope = IdempotencyScope::Lookup { scoped_key: [0; 16], fingerprint: None, shared_keys: [None; 2] };
-        let identity =
-            (Idempotency { key: String::new(), scope }, WriteOrigin::default().with_restore_resolution(metadata_index));
-        let lookups = routes
-            .shard_map
-            .iter_shards()
-            .map(|shard| self.write_shard(routes, shard, &[], Some(identity.clone()), true, deadline));
+        let identity = (Idempotency { key: String::new(), scope }, origin);
+        let lookups =
+            shards.iter().map(|&shard| self.write_shard(routes, shard, &[], Some(identity.clone()), true, deadline));
         join_all(lookups).await.into_iter().filter(|result| !is_fenced(result)).try_for_each(|result| result.map(drop))
     }
 
@@ -126,6 +135,9 @@ impl Coordinator {
 
     /// Commits one entry and returns the results in its output. A bulk entry waits for an overloaded leader for up to
     /// half of its time, which paces a loader instead of failing some of its lines.
+    ///
+    /// The roles must accept all `operations` or none. A refused write with an `identity` becomes a lookup, because an earlier
+    /// attempt may have been applied. That lookup has the role index, so no such attempt can follow it.
     pub(crate) async fn write_shard(
         &self,
         routes: &CollectionRoutes,
@@ -138,6 +150,10 @@ impl Coordinator {
         if routes.generation.is_closed {
             return Err(routes.create_dropped_error());
         }
+        let refusal = operations.first().and_then(|operation| routes.check_role(Some(&operation.key.tenant)).err());
+        if let (Some(refusal), None) = (&refusal, &identity) {
+            return Err(refusal.clone());
+        }
         if let Err(error) = self.wait_for_children(routes, &[shard], deadline).await {
             return Err(Error::new(error.code, error.message + "; the write was not applied"));
         }
@@ -147,19 +163,24 @@ impl Coordinator {
             AttemptId { node: self.node_id, session: self.session, sequence: pending.sequence, floor: pending.floor };
         let identity = identity.as_ref().map(|(idempotency, origin)| (idempotency, origin));
         let entry = encode_keyed_write(self.get_cluster_version(), attempt, identity, operations);
-        let action = match routes.generation.is_earlier_alias_target.then(|| encode_lookup(&entry)).flatten() {
-            Some(lookup) => LeaderAction::Propose(lookup),
+        let needs_lookup = routes.generation.is_earlier_alias_target || refusal.is_some();
+        let action = match needs_lookup.then(|| encode_lookup(&entry)).flatten() {
             None if routes.generation.is_retired => LeaderAction::FindOutput(entry),
-            None => LeaderAction::Propose(entry),
+            lookup => LeaderAction::Propose(attach_role_index(lookup.unwrap_or(entry), routes.generation.roles.index)),
         };
         let start = self.runtime.now();
         let last_offer = if is_bulk { start + (deadline - start) / 2 } else { start };
         let is_lookup = matches!(&action, LeaderAction::Propose(entry) if is_lookup_entry(entry));
         let reply = self.offer_to_leader(&route.group, action, last_offer, deadline).await;
         if is_lookup && matches!(reply, Err(LeaderFailure::Dropped)) {
-            return Err(StaleRoute::UnknownShard(shard).into_error(&routes.name));
+            let cause = if refusal.is_some() { StaleRoute::Fenced } else { StaleRoute::UnknownShard(shard) };
+            return Err(cause.into_error(&routes.name));
         }
         let results = decode_output(&reply.map_err(|failure| routes.describe_write_failure(shard, failure))?.output);
+        if let Some(refusal) = refusal {
+            let refuse = |error| if StaleRoute::is_fence(&error) { refusal.clone() } else { error };
+            return Ok(results.map_err(refuse)?.into_iter().map(|result| result.map_err(refuse)).collect());
+        }
         // The shard's leader may not have learned that the switch was aborted. The caller repeats the write.
         if is_fenced(&results)
             && !routes.generation.is_earlier_alias_target

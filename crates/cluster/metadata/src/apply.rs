@@ -5,13 +5,19 @@ use std::sync::Arc;
 use raftsearch_model::{EPOCH_SHIFT, Error, ErrorCode, FormatVersion, LogIndex, NodeId, Result, get_epoch};
 use raftsearch_multiraft::DiskId;
 
-use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome};
+use crate::{ClusterState, Collection, Command, ConfigurationReport, Move, Outcome, RoleCommand};
 
 impl ClusterState {
     /// Applies the entry at `index`. An error changes nothing but the record of its request.
     pub fn apply_command(&mut self, index: LogIndex, command: Command) -> Result<Outcome> {
         // The final entries, lookups and fences that follow these commands must reach every shard that may have served.
-        if matches!(command, Command::BeginDrop(_) | Command::SetAlias { .. } | Command::Restore(_)) {
+        if matches!(
+            command,
+            Command::BeginDrop(_)
+                | Command::SetAlias { .. }
+                | Command::Restore(_)
+                | Command::Role(RoleCommand::Set { .. })
+        ) {
             self.route_decided_splits();
         }
         match command {
@@ -68,6 +74,7 @@ impl ClusterState {
             Command::FinishDrop(id) => self.finish_drop(id, index),
             Command::Reindex(command) => return Ok(self.apply_reindex_command(index, command)),
             Command::Restore(command) => return self.apply_restore_command(index, command),
+            Command::Role(command) => return self.apply_role_command(index, command),
             Command::UpdateSettings { collection, update, base_index } => {
                 return self.update_settings(collection, &update, base_index, index);
             }
@@ -212,7 +219,12 @@ impl ClusterState {
         self.set_metadata_voters(self.metadata_target.voters.clone());
     }
 
-    fn create_collection(&mut self, collection: Collection, base_index: LogIndex, index: LogIndex) -> Outcome {
+    pub(crate) fn create_collection(
+        &mut self,
+        collection: Collection,
+        base_index: LogIndex,
+        index: LogIndex,
+    ) -> Outcome {
         if base_index < self.last_drop_index
             || self.collections.contains_key(&collection.name)
             || self.aliases.contains_key(&collection.name)

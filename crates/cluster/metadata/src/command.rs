@@ -196,6 +196,8 @@ pub enum Command {
     },
     /// Adds these nodes to [`crate::ClusterState::lost_nodes`]. It needs version 5.
     MarkLostNodes(Vec<NodeId>),
+    /// Changes [`crate::ClusterState::roles`]. It needs version 6.
+    Role(crate::RoleCommand),
 }
 
 /// The output of a command that was not an error.
@@ -227,6 +229,7 @@ impl Command {
             Self::Request(request) => request.get_command().is_some_and(Self::allocates_groups),
             Self::CreateCollection { .. }
             | Self::BeginRestore { .. }
+            | Self::Role(crate::RoleCommand::CreateStandby { .. })
             | Self::Reindex(ReindexCommand::Begin { .. })
             | Self::Split(SplitCommand::Begin { .. } | SplitCommand::Restart(_)) => true,
             Self::Restore(crate::RestoreCommand::Begin { generations, .. }) => !generations.is_empty(),
@@ -245,6 +248,8 @@ impl Command {
             Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } | Self::Reindex(_) | Self::UpdateSettings { .. } => {
                 FormatVersion::V2
             }
+            Self::Role(_) => FormatVersion::V6,
+            Self::Request(request) if matches!(request.get_command(), Some(Self::Role(_))) => FormatVersion::V6,
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
             Self::Restore(crate::RestoreCommand::FinishFence(_)) => FormatVersion::V5,

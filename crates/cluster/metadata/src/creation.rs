@@ -38,8 +38,11 @@ pub fn plan_collection<Condition: Ord>(
         boundaries,
         max_shard_documents,
         initial_shards,
+        role,
         ..
     } = request;
+    // In epoch 0, a version that a client has from the primary would match another write of the promoted standby.
+    let first_epoch = first_epoch.max((!role.is_primary()).into());
     if state.aliases.contains_key(name) {
         return Err(Error::new(ErrorCode::AlreadyExists, format!("\"{name}\" is the name of an alias")));
     }

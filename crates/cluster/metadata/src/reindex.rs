@@ -360,6 +360,7 @@ impl ClusterState {
         self.lineages.remove(&name);
         self.reindex_errors.remove(&name);
         self.restores.remove(&name);
+        self.roles.remove(&name);
         self.reindexes.remove(&name);
         self.mark_dropping(|generation| generation.name == name);
     }

@@ -207,9 +207,12 @@ impl ClusterState {
     }
 
     /// Returns the generation that a restore job writes to under `write_name`, until that is published or the alias
-    /// of a merge leaves it.
+    /// of a merge leaves it. The name may also be that of a follower.
     pub fn find_by_write_name(&self, write_name: &str) -> Option<&Collection> {
         let (name, id) = parse_write_name(write_name)?;
+        if self.find_follower_scope(name, id).is_some() {
+            return self.find_live_collection(name);
+        }
         let target = self.restore_jobs.get(id)?.targets.get(name)?;
         let is_open = target.state == Hidden || target.state == Merging && self.is_named(target.generation, name);
         self.find_generation(target.generation).filter(|_| is_open)
@@ -387,7 +390,7 @@ impl ClusterState {
     }
 
     /// Keeps each shard of the live generation `id` from answering searches below its element of `indexes`.
-    fn raise_restore_indexes(&mut self, id: CollectionId, mut indexes: Vec<LogIndex>) {
+    pub(crate) fn raise_restore_indexes(&mut self, id: CollectionId, mut indexes: Vec<LogIndex>) {
         let Some(collection) = self.find_successor(id).filter(|found| found.id == id) else { return };
         indexes.resize(collection.shards.len(), 0);
         let lineage = Arc::make_mut(self.lineages.entry(collection.name.clone()).or_default());

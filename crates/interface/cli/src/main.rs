@@ -14,6 +14,7 @@ mod recover;
 mod reindex;
 mod search;
 mod signals;
+mod standby;
 mod status;
 mod upgrade;
 
@@ -61,6 +62,8 @@ enum Command {
     Recover(recover::Arguments),
     /// Change the shard count or the analyzer of a collection while it serves.
     Reindex(reindex::Arguments),
+    /// Make collections, or one tenant, a standby, which refuses the writes of clients.
+    Demote(standby::DemotionArguments),
     /// Search a collection.
     Search(search::Arguments),
     /// Load a synthetic corpus, drive it over HTTP, check the answers, and report latency and throughput.
@@ -119,6 +122,7 @@ fn run_command() -> Result<()> {
         Command::Adopt(arguments) => run_on_this_thread(adopt::run(arguments)),
         Command::Recover(arguments) => run_async(recover::run(arguments)),
         Command::Reindex(arguments) => run_async(reindex::run(arguments)),
+        Command::Demote(arguments) => run_async(standby::run_demotion(arguments)),
         Command::Search(arguments) => run_on_this_thread(search::run(arguments)),
         Command::Export(arguments) => run_async(export::run(arguments)),
         Command::Backup(arguments) => run_async(backup::run_backup(arguments)),

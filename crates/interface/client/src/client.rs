@@ -118,6 +118,7 @@ impl Client {
             restore,
             restoring_backups,
             last_merge_index,
+            role,
             ..
         } = self.get(format_collection_path(name)).await?;
         Ok(CollectionInfo {
@@ -129,6 +130,7 @@ impl Client {
             reindex_recommendation,
             restoring_backups,
             last_merge_index,
+            role,
             restore,
         })
     }
@@ -287,7 +289,7 @@ impl Client {
         self.call(Method::POST, "/v1/cluster/upgrade".to_owned(), Vec::new()).await
     }
 
-    async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T> {
+    pub(crate) async fn get<T: DeserializeOwned>(&self, target: String) -> Result<T> {
         self.call(Method::GET, target, Vec::new()).await
     }
 
@@ -295,7 +297,7 @@ impl Client {
         self.call::<SuccessJson>(Method::DELETE, target, Vec::new()).await.map(drop)
     }
 
-    async fn call<T: DeserializeOwned>(&self, method: Method, target: String, body: Vec<u8>) -> Result<T> {
+    pub(crate) async fn call<T: DeserializeOwned>(&self, method: Method, target: String, body: Vec<u8>) -> Result<T> {
         // A recovery or an upgrade runs while the metadata group cannot record results.
         let has_key = method != Method::GET && !["/v1/cluster/recovery", "/v1/cluster/upgrade"].contains(&&*target);
         let idempotency_key = has_key.then(generate_idempotency_key);
@@ -308,7 +310,7 @@ impl Client {
     }
 }
 
-fn format_collection_path(name: &str) -> String {
+pub(crate) fn format_collection_path(name: &str) -> String {
     format!("/v1/collections/{}", escape(name))
 }
 

@@ -26,6 +26,7 @@ mod connector;
 mod error;
 mod path;
 mod retry;
+mod roles;
 mod selection;
 mod session;
 mod tcp;

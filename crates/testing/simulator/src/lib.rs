@@ -22,6 +22,7 @@ mod collections;
 mod convergence;
 mod counters;
 mod deleting;
+mod demoting;
 mod faults;
 mod forced_recovery;
 mod growth;

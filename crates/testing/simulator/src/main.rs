@@ -62,6 +62,9 @@ struct Arguments {
     /// Lets each seed choose those options, and also the vector type, small memory and busy nodes.
     #[arg(long, conflicts_with_all = ["upgrade", "reindex", "split", "routing", "chunks"])]
     combine: bool,
+    /// Demotes, follows and promotes other collections during the faults; with --combine, in every seed.
+    #[arg(long)]
+    follow: bool,
     /// Prints the sums of the nodes' counters and of the injected faults.
     #[arg(long)]
     counters: bool,
@@ -86,7 +89,8 @@ fn check_seed(seed: u64, arguments: &Arguments) -> Report {
         routing: arguments.routing,
         ..RunOptions::default()
     };
-    let options = if arguments.combine { RunOptions::sample(seed) } else { options };
+    let mut options = if arguments.combine { RunOptions::sample(seed) } else { options };
+    options.has_standbys |= arguments.follow;
     let run_seed = |seed| run_seed_with(seed, options);
     let run = || {
         let mut report = run_seed(seed);

@@ -25,6 +25,8 @@ pub struct RunOptions {
     pub has_small_memory: bool,
     /// Whether the nodes' cores count as busy, so that they defer merges.
     pub has_busy_nodes: bool,
+    /// Whether other collections are demoted, followed and promoted during the faults.
+    pub has_standbys: bool,
 }
 
 impl RunOptions {
@@ -41,6 +43,7 @@ impl RunOptions {
             vector_type: choose(generator, &VectorType::ALL),
             has_small_memory: generator.random_bool(0.3),
             has_busy_nodes: generator.random_bool(0.4),
+            has_standbys: generator.random_bool(0.3),
         }
     }
 }

@@ -67,6 +67,7 @@ pub fn run_seed_with(seed: u64, options: RunOptions) -> Report {
         scenario.add_tenant_routing(&mut simulation.create_generator(), has_upgrade && !has_chunks);
     }
     (scenario.has_small_memory, scenario.has_busy_nodes) = (options.has_small_memory, options.has_busy_nodes);
+    scenario.has_standbys = options.has_standbys;
     scenario.collection.vector_type = options.vector_type;
     if options.has_small_memory {
         scenario.collection.dimensions = MIN_CODE_DIMENSIONS;
@@ -190,7 +191,10 @@ async fn run_workload(
         let has_deletions = scenario.has_chunks && cluster.sample_event(0.5);
         if has_deletions { cluster.run_deletions(scenario, end).await } else { Ok(()) }
     };
-    let run_churn = async { futures::try_join!(run_churn, run_restores, run_merges, run_deletions).map(drop) };
+    let run_standbys =
+        async { if scenario.has_standbys { cluster.run_demotions(scenario, injector, end).await } else { Ok(()) } };
+    let run_churn =
+        async { futures::try_join!(run_churn, run_restores, run_merges, run_deletions, run_standbys).map(drop) };
     let run_upgrade = async {
         if cluster.held_version.is_some() {
             cluster.sleep_millis(0..=scenario.duration.as_millis() as u64 * 2 / 3).await;

@@ -73,6 +73,8 @@ pub struct Scenario {
     pub(crate) has_small_memory: bool,
     /// See [`crate::RunOptions::has_busy_nodes`].
     pub(crate) has_busy_nodes: bool,
+    /// See [`crate::RunOptions::has_standbys`].
+    pub(crate) has_standbys: bool,
 }
 
 /// Returns one of `choices`, which must not be empty.
@@ -134,6 +136,7 @@ impl Scenario {
             has_chunks: false,
             has_small_memory: false,
             has_busy_nodes: false,
+            has_standbys: false,
         }
     }
 

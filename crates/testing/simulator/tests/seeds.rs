@@ -51,6 +51,7 @@ fn seeds_200_to_319_keep_every_promise_with_combined_features() {
             "raftsearch_block_cache_misses",
             "simulator_text_deletions",
             "simulator_ended_merges",
+            "simulator_demotions",
             "simulator_splits_during_merges",
             "simulator_rollbacks_during_splits",
             "simulator_interrupted_splits",

@@ -59,6 +59,9 @@ pub struct CollectionJson {
     /// The position in the metadata's log at which the last `restore --merge` into the collection began. It is omitted if there was none since cluster version 5 and the last reindex.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_merge_index: Option<u64>,
+    /// The role, and the progress of a follower. It is omitted if no role has ever been set, and in the response to a change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<crate::RoleStatus>,
 }
 
 /// The shards of a collection.

@@ -80,7 +80,7 @@ impl Context<'_> {
     ) -> Result<(Arc<CollectionRoutes>, Option<WriteOrigin>)> {
         let Some(key) = idempotency_key.filter(|_| name != routes.name) else { return Ok((routes.clone(), None)) };
         if let Some(origin) = self.resolve_restore_origin(name, key.origin)? {
-            return Ok((routes.clone(), Some(origin)));
+            return Ok((super::roles::select_writer_routes(name, routes)?, Some(origin)));
         }
         let snapshot = self.member.catalog.snapshot.load();
         if snapshot.state.aliases.get(name) != Some(&routes.name) {

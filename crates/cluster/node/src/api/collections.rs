@@ -6,7 +6,7 @@ use std::time::Duration;
 use raftsearch_analyzer::Analyzer;
 use raftsearch_context::{CollectionEntry, MemberContext};
 use raftsearch_coordinator::CollectionRoutes;
-use raftsearch_metadata::{ClusterState, Collection, Command, check_equal_settings, plan_collection};
+use raftsearch_metadata::{ClusterState, Collection, Command, RoleCommand, check_equal_settings, plan_collection};
 use raftsearch_model::{
     CollectionId, CollectionInfo, CollectionRequest, CollectionSettings, Error, ErrorCode, FormatVersion, ReplicaState,
     Result, ShardStatus, ShardTransition, check_collection_name,
@@ -57,6 +57,7 @@ impl Node {
             let reindex = state.get_reindex_status(&current.name);
             let restore = state.get_restore_status(current);
             let reindex_error = state.reindex_errors.get(&current.name).cloned();
+            let records = state.roles.get(&current.name);
             Ok(CollectionInfo {
                 settings: current.settings.clone(),
                 initial_shards: Some(current.get_initial_shard_count())
@@ -68,6 +69,7 @@ impl Node {
                 restore,
                 restoring_backups: state.list_restoring_backups(current),
                 last_merge_index: current.last_merge_index,
+                role: records.filter(|it| it.roles.index > 0).map(|_| state.get_role_status(&current.name, None)),
             })
         };
         context.run_on_collection(name, |_| false, count).await
@@ -186,6 +188,11 @@ impl Context<'_> {
                     let collection = self.plan_generation(state, id, name, &request)?;
                     settings = Some(collection.settings.clone());
                     Ok(Some(match request.restore.clone() {
+                        _ if !request.role.is_primary() => {
+                            state.version.check_feature(FormatVersion::V6, super::roles::ROLE_FEATURE)?;
+                            let (collection, change_id) = (Box::new(collection), self.generate_change_id());
+                            Command::Role(RoleCommand::CreateStandby { collection, base_index: state.index, change_id })
+                        }
                         Some(restore) => Command::BeginRestore { collection, base_index: state.index, restore },
                         None => Command::CreateCollection { collection, base_index: state.index },
                     }))

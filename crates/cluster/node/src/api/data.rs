@@ -31,6 +31,7 @@ impl Node {
         let (keys, restrict_document) = (&keys, &restrict_document);
         let read = |entry: Arc<CollectionEntry>| async move {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
+            keys.iter().try_for_each(|key| entry.routes.check_role(Some(&key.tenant)))?;
             member.coordinator.get_documents(&entry.routes, keys, restrict_document, deadline).await
         };
         // Without `keys`, no shard confirms that the collection exists.
@@ -148,6 +149,7 @@ impl Node {
         let purge = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
             check_no_reindex(&member.catalog.get_state(), &routes.name)?;
+            context.record_purge(routes).await?;
             member.finish_drops(&routes.name, deadline).await?;
             // A node that joins meanwhile may receive old files, so it takes a further pass.
             loop {

@@ -39,7 +39,8 @@ impl Node {
         let _permit = member.admission.admit_bulk_request()?;
         let import = |entry: Arc<CollectionEntry>| async move {
             let origin = context.resolve_restore_origin(collection, &WriteOrigin::default())?;
-            member.coordinator.import_deleted_versions(&entry.routes, versions, origin.as_ref(), deadline).await
+            let routes = super::roles::select_writer_routes(collection, &entry.routes)?;
+            member.coordinator.import_deleted_versions(&routes, versions, origin.as_ref(), deadline).await
         };
         context.run_on_collection(collection, |_| false, import).await
     }

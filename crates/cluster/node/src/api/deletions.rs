@@ -7,8 +7,8 @@ use raftsearch_context::CollectionEntry;
 use raftsearch_coordinator::{CollectionRoutes, DeletionProgress, DeletionRecords, is_fenced};
 use raftsearch_metadata::{ClusterState, RequestId};
 use raftsearch_model::{
-    CollectionId, Consistency, Deletion, DeletionRequest, Document, Error, ErrorCode, Filter, Result, SearchRequest,
-    Token,
+    CollectionId, Consistency, Deletion, DeletionRequest, Document, Error, ErrorCode, Filter, Requester, Result,
+    SearchRequest, Token,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -48,16 +48,17 @@ impl Node {
         context.confirm_text_settings(collection, &request.selection).await?;
         let _permit = context.member.admission.admit_bulk_request()?;
         let progress = DeletionProgress::default();
+        let requester = if removes_synonyms { Requester::TenantDeletion } else { Requester::Client };
         let run_steps = async {
             let tenant = &request.selection.tenant;
-            let result = context.delete_documents(collection, &request, &progress).await;
+            let result = context.delete_documents(collection, &request, requester, &progress).await;
             if let (Err(_), Some(deleted_count)) = (&result, context.find_request_result()) {
                 let tokens = context.read_tokens(collection, tenant).await.map_err(create_committed_error)?;
                 // The record of the finished attempt has only its count.
                 let mut undecided = None;
                 if request.selection.matches_text() && !tokens.is_empty() {
                     let dry_run = DeletionRequest { is_dry_run: true, ..request.clone() };
-                    let result = Box::pin(context.delete_documents(collection, &dry_run, &progress)).await;
+                    let result = Box::pin(context.delete_documents(collection, &dry_run, requester, &progress)).await;
                     undecided = result.map_err(create_committed_error)?.1.undecided;
                 }
                 return Ok(Deletion { deleted_count: deleted_count?, preview: None, undecided, tokens });
@@ -75,7 +76,14 @@ impl Node {
             }
             Ok(deletion)
         };
-        run_steps.await.map_err(|error| progress.describe_failure(error))
+        let result = run_steps.await.map_err(|error| progress.describe_failure(error));
+        if let Some(deleted_count) = progress.get_deleted_count() {
+            let kind = if removes_synonyms { "a tenant deletion" } else { "a deletion by query" };
+            let (api_key_id, is_finished) = (scope.api_key_id.as_deref().unwrap_or("none"), result.is_ok());
+            let tenant = request.selection.tenant.as_str();
+            tracing::info!(collection, tenant, api_key_id, deleted_count, is_finished, "{kind} has deleted documents");
+        }
+        result
     }
 }
 
@@ -111,6 +119,7 @@ impl Context<'_> {
         &self,
         name: &str,
         request: &DeletionRequest,
+        requester: Requester,
         progress: &DeletionProgress,
     ) -> Result<(CollectionId, Deletion)> {
         let Self { member, deadline, .. } = *self;
@@ -132,7 +141,8 @@ impl Context<'_> {
                     return Ok(None);
                 }
                 entry.routes.settings.check_search(&request.selection)?;
-                let routes = &entry.routes;
+                let routes = &*entry.routes.derive_requester_routes(requester)?;
+                routes.check_role(Some(&request.selection.tenant))?;
                 let records = MetadataRecords { context: *self, routes, selection: &request.selection, pin_id };
                 let deletion =
                     member.coordinator.delete_by_query(routes, request, progress, &records, deadline).await?;

@@ -12,6 +12,7 @@ use raftsearch_model::{
 };
 use raftsearch_shard::WriteOrigin;
 
+use super::roles::check_search_role;
 use super::splits::{has_unknown_shard, iter_expected_tokens};
 use super::{Access, Context, depends_on_collection};
 use crate::Node;
@@ -91,7 +92,8 @@ impl Node {
                 return Ok(fail_fenced_lines(results, &create_replacement_error(collection, &entry.routes)));
             }
             // A key stands for all lines of a shard, and makes repeating the applied ones harmless.
-            let is_due = |&line: &usize| key.is_some() || results.get(line).is_none_or(is_fenced);
+            let is_due =
+                |&line: &usize| key.is_some() || results.get(line).is_none_or(|it| is_fenced(it) || is_not_primary(it));
             let lines: Vec<_> = (0..line_numbers.len()).filter(is_due).collect();
             let due_numbers = Vec::from_iter(lines.iter().map(|&line| line_numbers[line]));
             let check = |operation: &Operation| {
@@ -123,7 +125,7 @@ impl Node {
         let may_be_outdated = |results: &Vec<Result<WriteResult>>| {
             let has_no_effect = |error: &Error| depends_on_collection(error) || is_refusal(error);
             results.iter().all(|result| result.as_ref().is_err_and(has_no_effect))
-                && (results.is_empty() || has_local_refusal.load(Relaxed))
+                && (results.is_empty() || has_local_refusal.load(Relaxed) || results.iter().any(is_not_primary))
         };
         let write = context.run_on_collection(collection, may_be_outdated, write);
         let is_needed = |routes: &CollectionRoutes, shard| {
@@ -142,6 +144,7 @@ impl Node {
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
+            entry.routes.check_role(Some(&key.tenant))?;
             member.coordinator.get_document(&entry.routes, key, deadline).await
         };
         let read = context.run_on_collection(collection, |_| false, read);
@@ -163,6 +166,7 @@ impl Node {
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
+            entry.routes.check_role(Some(&key.tenant))?;
             member.coordinator.get_document_and_token(&entry.routes, key, deadline).await
         };
         let read = context.run_on_collection(collection, |_| false, read);
@@ -188,6 +192,7 @@ impl Node {
             let converted = entry.routes.settings.convert_search(request)?;
             let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;
+            check_search_role(&entry.routes, request)?;
             let response = member.coordinator.search(&entry.routes, request, deadline).await?;
             Ok(SearchResponse {
                 unchecked_shards: entry.routes.get_translator().list_unchecked_shards(request),
@@ -245,14 +250,18 @@ fn is_unknown(result: &Result<WriteResult>) -> bool {
     result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown)
 }
 
+fn is_not_primary(result: &Result<WriteResult>) -> bool {
+    result.as_ref().is_err_and(|error| error.code == ErrorCode::NotPrimary)
+}
+
 fn is_evaluated(result: &Result<WriteResult>) -> bool {
     result.as_ref().err().is_none_or(|error| matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound))
 }
 
 /// Returns whether `error` says that no shard has evaluated the write.
 fn is_refusal(error: &Error) -> bool {
-    use ErrorCode::{CollectionNotFound, DiskFull, NoQuorum, Overloaded};
-    matches!(error.code, CollectionNotFound | NoQuorum | Overloaded | DiskFull)
+    use ErrorCode::{CollectionNotFound, DiskFull, NoQuorum, NotPrimary, Overloaded};
+    matches!(error.code, CollectionNotFound | NoQuorum | NotPrimary | Overloaded | DiskFull)
 }
 
 #[cfg(test)]

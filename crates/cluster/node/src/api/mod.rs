@@ -14,6 +14,7 @@ mod progress;
 mod reindex;
 mod requests;
 mod restores;
+mod roles;
 mod shard_loads;
 mod splits;
 mod synonyms;
@@ -226,7 +227,7 @@ impl<'a> Context<'a> {
             if !result.as_ref().map_or_else(depends_on_collection, &may_be_outdated) {
                 return result;
             }
-            let id_limit = entry.routes.shard_map.get_id_limit();
+            let (id_limit, role_index) = (entry.routes.shard_map.get_id_limit(), entry.routes.generation.roles.index);
             if is_fenced(&result) {
                 entry = match Box::pin(self.wait_for_split(name, &entry.routes)).await? {
                     Some(entry) => entry,
@@ -249,14 +250,21 @@ impl<'a> Context<'a> {
             }
             entry = catalog.find_by_name_or_alias(name).ok_or_else(|| create_not_found_error(name))?;
             let was_refused_by_version = result.is_err() && version < catalog.get_cluster_version();
-            if (entry.routes.id, entry.routes.shard_map.get_id_limit()) == (id, id_limit) && !was_refused_by_version {
+            let routes = &entry.routes;
+            if (routes.id, routes.shard_map.get_id_limit(), routes.generation.roles.index) == (id, id_limit, role_index)
+                && !was_refused_by_version
+            {
                 return result;
             }
         }
     }
 
     /// Returns whether a shard of `entry` serves a linearizable read. None does once other shards have taken its name.
+    /// It would not show a promotion.
     async fn is_confirmed_by_shard(&self, entry: &CollectionEntry) -> bool {
+        if entry.routes.has_standby() {
+            return false;
+        }
         let deadline = self.deadline.min(self.member.runtime.now() + OPTIONAL_SYNC_TIMEOUT);
         let result = self.member.coordinator.get_document(&entry.routes, &DocumentKey::new("", ""), deadline).await;
         result.is_err_and(|error| error.code == ErrorCode::NotFound)
@@ -321,13 +329,17 @@ impl<'a> Context<'a> {
 fn depends_on_collection(error: &Error) -> bool {
     matches!(
         error.code,
-        ErrorCode::InvalidRequest | ErrorCode::InvalidToken | ErrorCode::CollectionNotFound | ErrorCode::CursorExpired
+        ErrorCode::InvalidRequest
+            | ErrorCode::InvalidToken
+            | ErrorCode::CollectionNotFound
+            | ErrorCode::CursorExpired
+            | ErrorCode::NotPrimary
     )
 }
 
 fn create_not_found_error(name: &str) -> Error {
     let cause = raftsearch_model::parse_write_name(name).map_or(String::new(), |(name, _)| {
-        format!(": the restore job has ended, the collection has left it, or alias \"{name:.128}\" no longer names it")
+        format!(": the follower or the restore job has ended, the collection has left it, or alias \"{name:.128}\" no longer names it")
     });
     Error::new(ErrorCode::CollectionNotFound, format!("collection \"{name:.128}\" does not exist{cause}"))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use raftsearch_context::{CollectionEntry, LocalReplica, LocalReplicas, Snapshot, create_descriptor};
-use raftsearch_coordinator::{CollectionRoutes, Generation, Placement};
+use raftsearch_coordinator::{CollectionRoutes, Generation, Placement, RoleView};
 use raftsearch_forced_recovery::REPLAY_POLL_INTERVAL;
 use raftsearch_index::CombinedIndex;
 use raftsearch_metadata::{ClusterState, Collection, MetadataReader, ShardPlacement, Split, Topology};
@@ -183,6 +183,11 @@ fn describe_generation(
         lineage: state.lineages.get(name).cloned().unwrap_or_default(),
         retired_routes,
         new_children: state.iter_splits(collection.id).filter_map(find_children).flatten().collect(),
+        roles: RoleView {
+            roles: state.roles.get(name).map(|records| records.roles.clone()).unwrap_or_default(),
+            index: state.get_role_index(name),
+            ..RoleView::default()
+        },
     }
 }
 

@@ -68,6 +68,7 @@ pub(super) async fn create_collection(
         reindex_recommendation: None,
         restoring_backups: Vec::new(),
         last_merge_index: None,
+        role: None,
         restore: None,
     }))
 }
@@ -93,6 +94,7 @@ pub(super) async fn get_collection(
         restore,
         restoring_backups,
         last_merge_index,
+        role,
     } = state.node.get_collection(&name).await?;
     Ok(JsonBody::encode(CollectionJson {
         name: collection,
@@ -104,6 +106,7 @@ pub(super) async fn get_collection(
         reindex_recommendation,
         restoring_backups,
         last_merge_index,
+        role,
         restore,
     }))
 }

@@ -18,6 +18,7 @@ mod pin_header;
 mod reindex;
 mod resource_header;
 mod restores;
+mod roles;
 mod search;
 mod splits;
 mod synonyms;
@@ -79,6 +80,8 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(restores::begin_restore))
         .routes(routes!(restores::publish_restore))
         .routes(routes!(restores::cancel_restore))
+        .routes(routes!(roles::get_role, roles::set_role))
+        .routes(routes!(roles::report_progress))
         .routes(routes!(reindex::resolve_tokens))
         .routes(routes!(collections::get_shards))
         .routes(routes!(export::export_shard))

@@ -27,6 +27,7 @@ fn encode_settings(name: String, settings: CollectionSettings, reindex: Option<R
         reindex_recommendation: None,
         restoring_backups: Vec::new(),
         last_merge_index: None,
+        role: None,
         restore: None,
     })
 }
