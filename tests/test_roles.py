@@ -88,7 +88,8 @@ def test_standby_tenant_leaves_the_others_open_and_no_name_after_its_erasure(clu
     lines = [*LINES, {"id": "2", "tenant": tenant}]
     assert list_codes(send_bulk(cluster, collection, lines)) == [None, None, "not_primary"]
     assert list_codes(send_bulk(cluster, f"{collection}@f1", lines)) == ["not_primary", "not_primary", None]
-    expect_error(send_search(cluster, collection, {"tenant": "acme", "shared_tenant": tenant}), 409, "not_primary")
+    search = {"tenant": "acme", "shared_tenant": tenant, "text": "refund"}
+    expect_error(send_search(cluster, collection, search), 409, "not_primary")
     expect_error(cluster.send(1, "DELETE", f"{collection}/tenants/{tenant}"), 409, "not_primary")
     read_output("demote", "tickets", f"--tenant={tenant}", format_url_option(cluster))
     assert cluster.send_checked(1, "DELETE", f"{collection}/tenants/{tenant}")["deleted"] == 2

@@ -40,6 +40,9 @@ A collection whose role was never set has the index 0, which takes no byte in an
 | Any key with `write` reads the follower's id | It writes to the standby | Names with `@` need `admin`, as those of restore jobs do |
 | `?tenant=` with an empty variable | It demotes the whole collection | An empty tenant is a 400 |
 
+One guess of mine was wrong. I took a bulk request's `not_primary` as confirmed if a shard had accepted another line under the same role index. But a tenant's change fences only that tenant's shards.
+Seeds 5051 and 5081 refused a write after its promotion had returned, so each such refusal is now confirmed with the metadata group.
+
 Two limits remain. A forced recovery of a shard can lose its fence, which matters only if a node also still lacks the change. And a node that has missed a demotion serves reads: fencing those would put the metadata on the read path.
 
 The paper also has purges raise the fence. Only the trash needs that: a follower's delayed request is either a repetition, whose operations the leader removes, or that of a replaced follower.

@@ -295,7 +295,10 @@ class ClusterCalls:
     ) -> Call[RoleStatus]:
         """Set the role of a collection or of its `tenant`. Afterward no write that the role rules out is applied."""
         conditions = {"replaces": replaces, "if_role": if_role, "if_change_id": if_change_id}
-        path, body = f"{_format_collection_path(name)}/role", encode_json({"role": role, "follower": follower, **conditions})
+        path, body = (
+            f"{_format_collection_path(name)}/role",
+            encode_json({"role": role, "follower": follower, **conditions}),
+        )
         return parse_result(RoleStatus, (yield from self._send("PUT", path, body, tenant=_format_tenant(tenant))))
 
     def _report_progress(self, name: str, progress: Json) -> Call[None]:

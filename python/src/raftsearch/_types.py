@@ -323,7 +323,16 @@ class ChangesPage:
 
 
 _Result = TypeVar(
-    "_Result", Chunk, DocumentChange, CollectionInfo, ReindexStatus, WriteResult, Document, Hit, SearchResult
+    "_Result",
+    Chunk,
+    DocumentChange,
+    CollectionInfo,
+    ReindexStatus,
+    RoleStatus,
+    WriteResult,
+    Document,
+    Hit,
+    SearchResult,
 )
 
 

@@ -92,8 +92,7 @@ impl Node {
                 return Ok(fail_fenced_lines(results, &create_replacement_error(collection, &entry.routes)));
             }
             // A key stands for all lines of a shard, and makes repeating the applied ones harmless.
-            let is_due =
-                |&line: &usize| key.is_some() || results.get(line).is_none_or(|it| is_fenced(it) || is_not_primary(it));
+            let is_due = |&line: &usize| key.is_some() || results.get(line).is_none_or(is_fenced);
             let lines: Vec<_> = (0..line_numbers.len()).filter(is_due).collect();
             let due_numbers = Vec::from_iter(lines.iter().map(|&line| line_numbers[line]));
             let check = |operation: &Operation| {
@@ -102,7 +101,11 @@ impl Node {
             };
             let (routes, origin) = context.select_write_routes(collection, &entry.routes, key)?;
             let key = key.map(|key| RequestKey { origin: origin.as_ref().unwrap_or(key.origin), ..key });
-            let outcomes = member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
+            let mut outcomes =
+                member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
+            if routes.has_standby() {
+                Box::pin(context.confirm_role_refusals(&routes, &mut outcomes)).await;
+            }
             if results.is_empty() {
                 results = outcomes;
             } else {
@@ -125,7 +128,7 @@ impl Node {
         let may_be_outdated = |results: &Vec<Result<WriteResult>>| {
             let has_no_effect = |error: &Error| depends_on_collection(error) || is_refusal(error);
             results.iter().all(|result| result.as_ref().is_err_and(has_no_effect))
-                && (results.is_empty() || has_local_refusal.load(Relaxed) || results.iter().any(is_not_primary))
+                && (results.is_empty() || has_local_refusal.load(Relaxed))
         };
         let write = context.run_on_collection(collection, may_be_outdated, write);
         let is_needed = |routes: &CollectionRoutes, shard| {
@@ -250,18 +253,14 @@ fn is_unknown(result: &Result<WriteResult>) -> bool {
     result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown)
 }
 
-fn is_not_primary(result: &Result<WriteResult>) -> bool {
-    result.as_ref().is_err_and(|error| error.code == ErrorCode::NotPrimary)
-}
-
 fn is_evaluated(result: &Result<WriteResult>) -> bool {
     result.as_ref().err().is_none_or(|error| matches!(error.code, ErrorCode::VersionConflict | ErrorCode::NotFound))
 }
 
 /// Returns whether `error` says that no shard has evaluated the write.
 fn is_refusal(error: &Error) -> bool {
-    use ErrorCode::{CollectionNotFound, DiskFull, NoQuorum, NotPrimary, Overloaded};
-    matches!(error.code, CollectionNotFound | NoQuorum | NotPrimary | Overloaded | DiskFull)
+    use ErrorCode::{CollectionNotFound, DiskFull, NoQuorum, Overloaded};
+    matches!(error.code, CollectionNotFound | NoQuorum | Overloaded | DiskFull)
 }
 
 #[cfg(test)]

@@ -7,9 +7,10 @@ use raftsearch_controller::commit_role_fence;
 use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::{ClusterState, Command, Outcome, RoleCommand};
 use raftsearch_model::{
-    Consistency, FollowerProgress, FormatVersion, LogIndex, Requester, Result, RoleRequest, RoleStatus, SearchRequest,
-    compute_tenant_digest, parse_write_name,
+    Consistency, ErrorCode, FollowerProgress, FormatVersion, LogIndex, Requester, Result, RoleRequest, RoleStatus,
+    SearchRequest, WriteResult, compute_tenant_digest, parse_write_name,
 };
+use raftsearch_routing::StaleRoute;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::requests::create_committed_error;
@@ -98,6 +99,24 @@ impl Context<'_> {
             Ok((entry.routes.clone(), indexes))
         };
         self.run_on_collection(name, |_| false, read_indexes).await
+    }
+
+    /// Keeps each `not_primary` among the `results` of a bulk request only if the roles of `routes` are current. Otherwise its
+    /// line counts as fenced, or gets the error of the metadata group.
+    pub(super) async fn confirm_role_refusals(&self, routes: &CollectionRoutes, results: &mut [Result<WriteResult>]) {
+        let errors = results.iter_mut().filter_map(|result| result.as_mut().err());
+        let refusals = Vec::from_iter(errors.filter(|error| error.code == ErrorCode::NotPrimary));
+        if refusals.is_empty() {
+            return;
+        }
+        let replacement = match self.sync_catalog().await {
+            Ok(()) if self.member.catalog.get_state().get_role_index(&routes.name) == routes.generation.roles.index => {
+                return;
+            }
+            Ok(()) => StaleRoute::Fenced.into_error(&routes.name),
+            Err(error) => error,
+        };
+        refusals.into_iter().for_each(|refusal| *refusal = replacement.clone());
     }
 
     /// Tells the followers of the collection of `routes` that a purge begins.
