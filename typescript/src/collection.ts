@@ -158,6 +158,13 @@ export class Collection {
     return this.#readDocuments(this.#createRequest("POST", "changes", request.timeout_ms ?? CHANGES_TIMEOUT_MS, body));
   }
 
+  /** Returns a cursor for each shard with `start`, or else a page for each of `shards`. A shard's failure is in its page. */
+  async readShardChanges(request: Input<Schemas["ShardChangesRequest"]>): Promise<Schemas["ShardPage"][]> {
+    const body = { ...convertFields("request", request), ...this.#selectEncoding() };
+    const timeoutMs = request.timeout_ms ?? CHANGES_TIMEOUT_MS;
+    return (await this.#readDocuments<Schemas["ShardPageList"]>(this.#createRequest("POST", "shard_changes", timeoutMs, body))).shards;
+  }
+
   /** Deletes the documents that match the filter and have the text. After a retry, the count is that of the last attempt. */
   async deleteByQuery(request: Schemas["DeletionRequest"]): Promise<Schemas["Deletion"]> {
     const fields = convertFields("request", request);

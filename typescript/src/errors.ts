@@ -55,6 +55,8 @@ export class ApiError extends RaftsearchError {
     readonly unreachableShards: readonly number[] = [],
     /** The log position at which a shard has refused a write, as for a `version_conflict`. */
     readonly token?: string,
+    /** A stable string that tells the causes of `code` apart, where it has several. */
+    readonly reason?: Schemas["ErrorReason"],
   ) {
     super(message);
   }
@@ -98,8 +100,8 @@ export class BulkInterruptedError extends OutcomeUnknownError {
 }
 
 /** Converts the `error` object of a response. */
-export function parseError({ code, message, unreachable_shards, token }: Schemas["Error"]): ApiError {
+export function parseError({ code, message, unreachable_shards, token, reason }: Schemas["Error"]): ApiError {
   return code === "outcome_unknown"
     ? new OutcomeUnknownError(message, unreachable_shards ?? [])
-    : new ApiError(code, message, unreachable_shards ?? [], token ?? undefined);
+    : new ApiError(code, message, unreachable_shards ?? [], token ?? undefined, reason ?? undefined);
 }

@@ -38,6 +38,7 @@ from ._types import (
     SearchOptions,
     SearchResult,
     Selection,
+    ShardPage,
     SynonymRule,
     Text,
     Vector,
@@ -94,6 +95,13 @@ def _parse_collection(body: Json) -> CollectionInfo:
     parts = {"reindex": ReindexStatus, "role": RoleStatus}
     parsed = {name: parse_result(result_type, body[name]) for name, result_type in parts.items() if body.get(name)}
     return parse_result(CollectionInfo, body | parsed)
+
+
+def _parse_shard_page(page: Json) -> ShardPage:
+    lists: Json = {name: page.get(name, []) for name in ("hashes", "deleted_versions", "children")}
+    changes = [parse_result(DocumentChange, change) for change in page.get("changes", [])]
+    error = parse_error(page["error"]) if "error" in page else None
+    return parse_result(ShardPage, page | lists | {"changes": changes, "error": error})
 
 
 def _fetch_initial_token(cluster: Cluster, collection_path: str) -> Call[str]:
@@ -514,6 +522,28 @@ class CollectionCalls:
         body = yield from self._send("POST", "changes", timeout_ms, request)
         changes = [parse_result(DocumentChange, change) for change in body["changes"]]
         return ChangesPage(changes, body["cursor"], body["has_more"])
+
+    def _read_shard_changes(
+        self,
+        shards: Iterable[str | Json] = (),
+        *,
+        start: Literal["beginning", "now"] | None = None,
+        tenant: Identifier | None = None,
+        hashes: bool = False,
+        range: str | None = None,
+        limit: int | None = None,
+        timeout_ms: int = _CHANGES_TIMEOUT_MS,
+    ) -> Call[list[ShardPage]]:
+        """Return a cursor for each shard with `start`, or else a page for each of `shards`.
+
+        An element of `shards` is a cursor, or the `ShardRead` of the HTTP interface. A shard's failure is in its page.
+        """
+        check_list("shards", shards)
+        reads = [{"cursor": read} if isinstance(read, str) else read for read in shards]
+        options = {"start": start, "tenant": tenant, "hashes": hashes, "range": range, "limit": limit}
+        request = encode_json({"shards": reads, "timeout_ms": timeout_ms, **options, **self._request_base64()})
+        body = yield from self._send("POST", "shard_changes", timeout_ms, request)
+        return [_parse_shard_page(page) for page in body["shards"]]
 
     def _delete_by_query(
         self, text: str | EllipsisType = ..., *, dry_run: bool = False, **selection: Unpack[Selection]

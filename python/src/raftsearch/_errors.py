@@ -53,9 +53,11 @@ class ApiError(RaftsearchError):
         message: A description that names the field and the value.
         unreachable_shards: The affected shards, for `shards_unreachable` and `token_not_reached`.
         token: The log position at which a shard has refused a write, as for a `version_conflict`.
+        reason: A stable string that tells the causes of `code` apart, where it has several.
     """
 
     token: str | None = None
+    reason: str | None = None
 
     def __init__(self, code: str, message: str, unreachable_shards: Sequence[int] = ()) -> None:
         super().__init__(code, message)
@@ -101,7 +103,7 @@ def parse_error(error: Mapping[str, Any]) -> ApiError:
         "not_primary": NotPrimaryError,
     }
     result = classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))
-    result.token = error.get("token")
+    result.token, result.reason = error.get("token"), error.get("reason")
     return result
 
 

@@ -314,6 +314,22 @@ class DeletionResult(int):
 
 
 @dataclass(frozen=True)
+class ShardPage:
+    """One shard's result of `read_shard_changes`. After a split, the cursors in `children` replace `cursor`."""
+
+    shard: int
+    cursor: str
+    token: str
+    has_more: bool
+    changes: list[DocumentChange]
+    hashes: list[Json]
+    deleted_versions: list[Json]
+    children: list[str]
+    range: str | None = None
+    error: ApiError | None = None
+
+
+@dataclass(frozen=True)
 class ChangesPage:
     """A page of the change feed. Without `has_more`, the reader has every write acknowledged before the call."""
 
@@ -329,6 +345,7 @@ _Result = TypeVar(
     CollectionInfo,
     ReindexStatus,
     RoleStatus,
+    ShardPage,
     WriteResult,
     Document,
     Hit,

@@ -123,6 +123,16 @@ test("demotes and promotes a tenant", async () => {
   await session.put("1", {}, options);
 });
 
+test("reads the changes of each shard, and the reason of an expiry", async () => {
+  const session = await createSession();
+  const shards = (await session.readShardChanges({ start: "now" })).map(({ cursor }) => ({ cursor }));
+  await session.put("1", { vector: [1, 2] });
+  const [change] = (await session.readShardChanges({ shards })).flatMap((page) => page.changes ?? []);
+  assert.deepEqual([change.id, [...change.vector]], ["1", [1, 2]]);
+  const { cursor } = await session.readChanges();
+  await assert.rejects((await createSession()).readChanges({ cursor }), { reason: "lost_history" });
+});
+
 test("reports wrong credentials", async () => {
   assert.equal((await client.getNodes()).length, 3);
   await assert.rejects(new Client(undefined, { apiKey: "wrong" }).listKeys(), { code: "unauthenticated" });

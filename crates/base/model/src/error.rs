@@ -79,6 +79,21 @@ impl fmt::Display for ErrorCode {
     }
 }
 
+/// Which of the causes of its [`ErrorCode`] an [`Error`] has. Later releases may add reasons.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorReason {
+    /// For `cursor_expired`: the shard no longer lists some deletions after the cursor.
+    Deletions,
+    /// For `cursor_expired`: a reindex has replaced the cursor's shards.
+    Generation,
+    /// For `cursor_expired`: the collection may lack changes that the cursor has passed, or is another collection.
+    LostHistory,
+    /// A reason of a later release. No node sends it.
+    #[serde(other)]
+    Unknown,
+}
+
 /// A failed request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
@@ -92,6 +107,9 @@ pub struct Error {
     /// The position at which a shard has evaluated and refused a write. No peer message has it.
     #[serde(skip)]
     pub token: Option<Box<Token>>,
+    /// The cause, where `code` has several. No peer message has it.
+    #[serde(skip)]
+    pub reason: Option<ErrorReason>,
 }
 
 impl Error {
@@ -106,7 +124,12 @@ impl Error {
 
     /// Creates an error that names no shards.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), unreachable_shards: Vec::new(), token: None }
+        Self { code, message: message.into(), unreachable_shards: Vec::new(), token: None, reason: None }
+    }
+
+    /// Returns the error with `reason`.
+    pub fn with_reason(self, reason: ErrorReason) -> Self {
+        Self { reason: Some(reason), ..self }
     }
 
     /// Creates an [`ErrorCode::InvalidRequest`] error.

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_SHARD_IDS;
 use crate::{
-    CollectionId, Document, DocumentKey, Error, Filter, HiddenFields, LogIndex, Position, ShardId, SplitId,
-    VectorEncoding,
+    CollectionId, Document, DocumentKey, Error, ErrorReason, Filter, HiddenFields, LogIndex, Position, ShardId,
+    SplitId, VectorEncoding,
 };
 
 const CURSOR_FORMAT: u8 = 1;
@@ -137,6 +137,13 @@ pub enum FeedExpiry {
     Recovery,
 }
 
+impl FeedExpiry {
+    /// Returns the reason of the error.
+    pub fn get_reason(self) -> ErrorReason {
+        if self == Self::Recovery { ErrorReason::LostHistory } else { ErrorReason::Deletions }
+    }
+}
+
 /// Identifies a shard's log up to an index, at cluster version 3. The default value stands for an unknown log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryHash([u8; 3]);
@@ -201,8 +208,7 @@ impl fmt::Display for FeedCursor {
         if !records.is_empty() {
             bytes = postcard::to_extend(&records, bytes).map_err(|_| fmt::Error)?;
         }
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
+        formatter.write_str(&encode_checked(bytes))
     }
 }
 
@@ -218,9 +224,8 @@ impl FromStr for FeedCursor {
 
 fn decode_cursor(text: &str) -> Option<FeedCursor> {
     const MAX_CURSOR_BYTES: usize = 1024 + 64 * MAX_SHARD_IDS;
-    let bytes = URL_SAFE_NO_PAD.decode(Some(text).filter(|text| text.len() <= MAX_CURSOR_BYTES)?).ok()?;
-    let (body, checksum) = bytes.split_last_chunk()?;
-    let ((format, mut cursor), remainder) = postcard::take_from_bytes::<(u8, FeedCursor)>(body).ok()?;
+    let body = decode_checked(text, MAX_CURSOR_BYTES)?;
+    let ((format, mut cursor), remainder) = postcard::take_from_bytes::<(u8, FeedCursor)>(&body).ok()?;
     (cursor.next_shard, cursor.split_digest) = SplitId::unpack(cursor.next_shard);
     let records: Vec<FeedHistory> =
         if remainder.is_empty() { Vec::new() } else { postcard::from_bytes(remainder).ok()? };
@@ -228,7 +233,20 @@ fn decode_cursor(text: &str) -> Option<FeedCursor> {
         true => cursor.last_entries = records.iter().zip(&cursor.positions).map(decode_last_entry).collect(),
         false => cursor.version_3_hashes = records,
     }
-    (crc32fast::hash(body).to_le_bytes() == *checksum && format == CURSOR_FORMAT).then_some(cursor)
+    (format == CURSOR_FORMAT).then_some(cursor)
+}
+
+/// Returns `bytes` and their checksum in base64.
+pub(crate) fn encode_checked(mut bytes: Vec<u8>) -> String {
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    URL_SAFE_NO_PAD.encode(bytes)
+}
+
+/// Decodes a result of [`encode_checked`] whose length is at most `max_length`.
+pub(crate) fn decode_checked(text: &str, max_length: usize) -> Option<Vec<u8>> {
+    let bytes = URL_SAFE_NO_PAD.decode(Some(text).filter(|text| text.len() <= max_length)?).ok()?;
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (crc32fast::hash(body).to_le_bytes() == *checksum).then(|| body.to_vec())
 }
 
 /// Packs a last entry into a record of version 3, because the Rust client of release 0.3.0 decodes and re-encodes cursors.

@@ -6,18 +6,19 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use raftsearch_columns::DocumentFilter;
 use raftsearch_model::{
-    ChangeQuery, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, FeedCursor,
-    FeedPosition, FeedStart, LogIndex, Result, Routing, ShardChanges, ShardId,
+    ChangeQuery, ChangesPage, ChangesRequest, Document, DocumentChange, DocumentKey, Error, ErrorCode, ErrorReason,
+    FeedCursor, FeedExpiry, FeedPosition, FeedStart, LogIndex, Result, Routing, ShardChanges, ShardId,
 };
 use raftsearch_routing::Span;
-use raftsearch_runtime::{Instant, MemoryUse};
+use raftsearch_runtime::{Instant, MemoryUse, Reservation};
+use tokio::sync::SemaphorePermit;
 
-use crate::history::LOST_CURSOR_CAUSE;
+use crate::history::create_loss_error;
 use crate::protocol::{ChangesCall, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
 
 /// A page ends at about this size. It always has room for one document.
-const MAX_PAGE_BYTES: usize = 8 << 20;
+pub(crate) const MAX_PAGE_BYTES: usize = 8 << 20;
 /// It bounds the memory and the cores that a node's readers take from searches.
 pub(crate) const MAX_CONCURRENT_PAGES: usize = 8;
 pub(crate) const MAX_CONCURRENT_CALLS: usize = 64;
@@ -47,12 +48,13 @@ impl Coordinator {
                 // The first page has given each shard of its span a position. So the cursor is from a lost split, which had
                 // no id below version 5.
                 if request.start != FeedStart::Beginning && routes.settings.routing == Routing::Tenant {
-                    return Err(create_expiry_error(LOST_CURSOR_CAUSE));
+                    return Err(create_loss_error());
                 }
                 // The start of every shard is fixed now, so a page that is read twice omits no deletion in between.
                 position.start = read_index;
             } else if position.get_minimum_index() > read_index {
                 return Err(create_expiry_error(
+                    ErrorReason::LostHistory,
                     "it is ahead of a shard's log, which has returned to an earlier state",
                 ));
             }
@@ -86,14 +88,7 @@ impl Coordinator {
         }
         // Waiting and starting calls each end at half of the remaining time.
         let compute_midpoint = |time: Instant| time + (deadline - time) / 2;
-        let permit = self.runtime.timeout_at(compute_midpoint(self.runtime.now()), self.feed_permits.acquire()).await;
-        let _permit = permit.map_err(|_| {
-            Error::new(
-                ErrorCode::Overloaded,
-                format!("the node is reading {MAX_CONCURRENT_PAGES} other pages of changes"),
-            )
-        })?;
-        let _memory = self.runtime.memory.charge(MemoryUse::Searches, MAX_PAGE_BYTES as u64);
+        let _resources = self.acquire_page_resources(deadline).await?;
         let last_call_time = compute_midpoint(self.runtime.now());
         let filter = request.filter.as_ref().map(|filter| self.resolve_filter(filter)).transpose()?;
         let document_filter = filter.as_ref().map(|filter| DocumentFilter::new(filter, self.get_cluster_version()));
@@ -164,6 +159,17 @@ impl Coordinator {
         Ok(ChangesPage { changes, cursor, has_more: !queue.is_empty() })
     }
 
+    /// Waits for half of the remaining time until the node may read another page.
+    pub(crate) async fn acquire_page_resources(&self, deadline: Instant) -> Result<(SemaphorePermit<'_>, Reservation)> {
+        let now = self.runtime.now();
+        let permit = self.runtime.timeout_at(now + (deadline - now) / 2, self.feed_permits.acquire()).await;
+        let permit = permit.ok().and_then(Result::ok).ok_or_else(|| {
+            let message = format!("the node is reading {MAX_CONCURRENT_PAGES} other pages of changes");
+            Error::new(ErrorCode::Overloaded, message)
+        })?;
+        Ok((permit, self.runtime.memory.charge(MemoryUse::Searches, MAX_PAGE_BYTES as u64)))
+    }
+
     /// Returns the next changes of `shard` from a replica that has applied `minimum_index`.
     pub async fn read_shard_changes(
         &self,
@@ -177,7 +183,7 @@ impl Coordinator {
         let minimum_index = minimum_index.max(query.after.get_minimum_index());
         let request = Request::Changes(ChangesCall { collection: routes.first_group, shard, minimum_index, query });
         let select = |response| if let Response::Changes(reply) = response { reply } else { None };
-        self.call_any_replica(routes, shard, request, select, deadline).await?.map_err(create_expiry_error)
+        self.call_any_replica(routes, shard, request, select, deadline).await?.map_err(convert_expiry)
     }
 
     /// Sends `request` to the replicas of `shard` in turn, until `select_reply` accepts a response.
@@ -215,7 +221,7 @@ impl Coordinator {
     }
 
     /// Waits until every shard has left format version 1, which records no deletions. An earlier position would expire.
-    async fn wait_for_feed_support(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<()> {
+    pub(crate) async fn wait_for_feed_support(&self, routes: &CollectionRoutes, deadline: Instant) -> Result<()> {
         if !routes.generation.began_at_version_1 || routes.feed_support.get().is_some() {
             return Ok(());
         }
@@ -316,13 +322,16 @@ pub(crate) fn open_cursor(routes: &CollectionRoutes, request: &ChangesRequest) -
         let (actual, expected) = (describe(&request.tenant), describe(&cursor.tenant));
         return Err(Error::invalid_request(format!("`tenant` is {actual}, but it was {expected} for `cursor`")));
     }
-    let create_error = || create_expiry_error("it belongs to another collection, or to this one before a reindex");
+    let is_reindexed = routes.generation.lineage.ancestors.iter().any(|ancestor| ancestor.id == cursor.collection);
+    let reason = if is_reindexed { ErrorReason::Generation } else { ErrorReason::LostHistory };
+    let create_error =
+        || create_expiry_error(reason, "it belongs to another collection, or to this one before a reindex");
     if (cursor.collection, cursor.first_group) != (collection, first_group)
         || cursor.next_shard as usize >= cursor.positions.len()
     {
         return Err(create_error());
     } else if !routes.shard_map.has_cursor_shards(cursor) {
-        return Err(create_expiry_error(LOST_CURSOR_CAUSE));
+        return Err(create_loss_error());
     }
     let mut cursor = FeedCursor { split_digest, ..cursor.clone() };
     // Both children of a split continue at their parent's position.
@@ -352,7 +361,11 @@ pub(crate) fn create_empty_query(after: FeedPosition) -> ChangeQuery {
     }
 }
 
-pub(crate) fn create_expiry_error(cause: impl std::fmt::Display) -> Error {
+pub(crate) fn convert_expiry(expiry: FeedExpiry) -> Error {
+    create_expiry_error(expiry.get_reason(), expiry)
+}
+
+pub(crate) fn create_expiry_error(reason: ErrorReason, cause: impl std::fmt::Display) -> Error {
     let message = format!("`cursor` has expired, because {cause}; discard the copy and read again without a cursor");
-    Error::new(ErrorCode::CursorExpired, message)
+    Error::new(ErrorCode::CursorExpired, message).with_reason(reason)
 }

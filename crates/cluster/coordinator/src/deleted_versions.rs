@@ -1,6 +1,8 @@
 //! Carries the external versions of deleted documents from one collection to another.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use futures::future::join_all;
 use raftsearch_model::{
@@ -25,21 +27,14 @@ impl Coordinator {
         let mut cursor = open_cursor(routes, request)?;
         let span = routes.shard_map.find_span(request.tenant.as_deref());
         let read_indexes = self.get_span_read_indexes(routes, &span, deadline).await?;
-        // Every shard has the records without an owner, and this one exports them. A child also has its sibling's.
-        let first_shard = routes.shard_map.iter_shards_by_key().find(|&shard| span.has_shard(shard));
         let (previous_positions, now) = (cursor.positions.clone(), self.runtime.now());
         let last_call_time = now + (deadline - now) / 2;
         let (mut versions, mut is_full, mut has_more) = (Vec::new(), false, false);
         for ((shard, position), &minimum_index) in (0..).zip(&mut cursor.positions).zip(&read_indexes) {
             while position.version < minimum_index && !is_full {
-                let (collection, after) = (routes.first_group, position.version);
-                let call = Request::DeletedVersions { collection, shard, minimum_index, after };
-                let select = |response| if let Response::DeletedVersions(reply) = response { reply } else { None };
-                let (page, last_index) = self.call_any_replica(routes, shard, call, select, deadline).await?;
-                versions.extend(page.into_iter().filter(|version| {
-                    let owner = routes.shard_map.find_record_shard(version.tenant_digest, version.key_hash);
-                    version.may_belong_to(request.tenant.as_deref()) && owner.or(first_shard) == Some(shard)
-                }));
+                let (tenant, indexes) = (request.tenant.as_deref(), position.version..minimum_index);
+                let (page, last_index) = self.read_deleted_versions(routes, shard, tenant, indexes, deadline).await?;
+                versions.extend(page);
                 position.version = last_index;
                 is_full = versions.len() >= MAX_IMPORTED_VERSIONS || self.runtime.now() > last_call_time;
             }
@@ -47,6 +42,32 @@ impl Coordinator {
         }
         self.advance_last_entries(routes, &mut cursor, &previous_positions, &read_indexes, deadline).await?;
         Ok(VersionPage { versions, cursor: cursor.to_string(), has_more })
+    }
+
+    /// Returns the first versions of `tenant` that `shard` has recorded after the start of `indexes`, and the log index through
+    /// which they are complete. The replica has applied the end of `indexes`, and may return later versions too.
+    pub(crate) async fn read_deleted_versions(
+        &self,
+        routes: &CollectionRoutes,
+        shard: ShardId,
+        tenant: Option<&str>,
+        indexes: Range<LogIndex>,
+        deadline: Instant,
+    ) -> Result<(Vec<ExportedVersion>, LogIndex)> {
+        let (collection, Range { start: after, end: minimum_index }) = (routes.first_group, indexes);
+        let call = Request::DeletedVersions { collection, shard, minimum_index, after };
+        let select = |response| if let Response::DeletedVersions(reply) = response { reply } else { None };
+        let (mut versions, last_index) = self.call_any_replica(routes, shard, call, select, deadline).await?;
+        // Every shard has the records without an owner, and this one exports them. A child also has its sibling's.
+        let first_shard = LazyCell::new(|| {
+            let span = routes.shard_map.find_span(tenant);
+            routes.shard_map.iter_shards_by_key().find(|&shard| span.has_shard(shard))
+        });
+        versions.retain(|version| {
+            let owner = routes.shard_map.find_record_shard(version.tenant_digest, version.key_hash);
+            version.may_belong_to(tenant) && owner.or_else(|| *first_shard) == Some(shard)
+        });
+        Ok((versions, last_index))
     }
 
     /// Commits `versions` to their shards. It lowers none, so it may be repeated after an error. Returns a token for each shard

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use raftsearch_model::{
-    ErrorCode, FeedCursor, FeedPosition, History, LogIndex, Position, Result, ShardId, Token, get_epoch,
+    Error, ErrorCode, ErrorReason, FeedCursor, FeedPosition, History, LogIndex, Position, Result, ShardId, Token,
+    get_epoch,
 };
 use raftsearch_runtime::Instant;
 
@@ -14,7 +15,14 @@ use crate::protocol::LeaderAction;
 use crate::{CollectionRoutes, Coordinator, LeaderFailure};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-pub(crate) const LOST_CURSOR_CAUSE: &str = "a forced recovery or a rollback may have lost changes that it has returned";
+
+/// Returns the error of a cursor whose position is not in its shard's history.
+pub(crate) fn create_loss_error() -> Error {
+    create_expiry_error(
+        ErrorReason::LostHistory,
+        "a forced recovery or a rollback may have lost changes that it has returned",
+    )
+}
 
 /// What a shard's leader knows of its log.
 pub struct LogSummary {
@@ -131,24 +139,50 @@ impl Coordinator {
             if read_indexes[shard] == 0 || (position == previous && position.is_behind(read_indexes[shard])) {
                 return Ok(entry);
             }
-            let cache = &routes.shards[shard].last_entry;
-            if let Some((read_index, cached_entry)) = *cache.lock()
-                && position == FeedPosition::after_version(read_index)
-                && entry.is_none_or(|entry| entry == cached_entry)
-            {
-                return Ok(Some(cached_entry));
+            let shard_id = shard as ShardId;
+            if let Some(entry) = routes.find_cached_entry(shard_id, entry, position) {
+                return Ok(Some(entry));
             }
-            // The reader may also have passed entries of Raft's own, whose indexes a rollback can give to writes.
-            let passed_index = entry.map_or(read_indexes[shard], |it| it.index.max(previous.get_minimum_index()));
-            let summary = self.fetch_history(routes, shard as ShardId, passed_index, deadline).await?;
-            if entry.is_some_and(|it| !summary.contains(it) || summary.history.find_position(passed_index) != it) {
-                return Err(create_expiry_error(LOST_CURSOR_CAUSE));
-            }
-            let last_entry = summary.history.find_position(summary.read_index);
-            *cache.lock() = Some((summary.read_index, last_entry));
-            Ok(Some(last_entry))
+            self.fetch_last_entry(routes, shard_id, entry, previous, read_indexes[shard], deadline).await.map(Some)
         };
         cursor.last_entries = try_join_all((0..positions.len()).map(advance_entry)).await?;
         Ok(())
+    }
+
+    /// Returns an entry that covers every earlier read of `shard`. It fails unless the shard has the last `entry` of a reader
+    /// that has reached the position `previous`. A reader without one has begun at `read_index`.
+    pub(crate) async fn fetch_last_entry(
+        &self,
+        routes: &CollectionRoutes,
+        shard: ShardId,
+        entry: Option<Position>,
+        previous: FeedPosition,
+        read_index: LogIndex,
+        deadline: Instant,
+    ) -> Result<Position> {
+        // The reader may also have passed entries of Raft's own, whose indexes a rollback can give to writes.
+        let passed_index = entry.map_or(read_index, |it| it.index.max(previous.get_minimum_index()));
+        let summary = self.fetch_history(routes, shard, passed_index, deadline).await?;
+        if entry.is_some_and(|it| !summary.contains(it) || summary.history.find_position(passed_index) != it) {
+            return Err(create_loss_error());
+        }
+        let last_entry = summary.history.find_position(summary.read_index);
+        *routes.shards[shard as usize].last_entry.lock() = Some((summary.read_index, last_entry));
+        Ok(last_entry)
+    }
+}
+
+impl CollectionRoutes {
+    /// Returns what [`Coordinator::fetch_last_entry`] has returned at `position`, unless that differs from the reader's `entry`.
+    pub(crate) fn find_cached_entry(
+        &self,
+        shard: ShardId,
+        entry: Option<Position>,
+        position: FeedPosition,
+    ) -> Option<Position> {
+        let (read_index, cached_entry) = (*self.shards[shard as usize].last_entry.lock())?;
+        let is_current =
+            position == FeedPosition::after_version(read_index) && entry.is_none_or(|it| it == cached_entry);
+        is_current.then_some(cached_entry)
     }
 }

@@ -28,6 +28,7 @@ mod read_indexes;
 mod roles;
 mod routes;
 mod search;
+mod shard_changes;
 mod shared_rounds;
 mod shares;
 mod slots;

@@ -4,8 +4,8 @@ use futures::future::try_join_all;
 use raftsearch_model::{FeedCursor, FeedPosition, HashedToken, HistoryHash, LogIndex, Result, ShardId};
 use raftsearch_runtime::Instant;
 
-use crate::changes::{MAX_CONCURRENT_CALLS, create_empty_query, create_expiry_error};
-use crate::history::LOST_CURSOR_CAUSE;
+use crate::changes::{MAX_CONCURRENT_CALLS, convert_expiry, create_empty_query};
+use crate::history::create_loss_error;
 use crate::protocol::{ChangesCall, Request, Response};
 use crate::{CollectionRoutes, Coordinator};
 
@@ -25,7 +25,7 @@ impl Coordinator {
             let minimum_index = read_indexes[shard as usize];
             let hash = self.fetch_hash(routes, shard, index, minimum_index, deadline).await?;
             if index > minimum_index || previous.hash.contradicts(hash) {
-                return Err(create_expiry_error(LOST_CURSOR_CAUSE));
+                return Err(create_loss_error());
             }
             Ok(())
         };
@@ -74,6 +74,6 @@ impl Coordinator {
         let call = ChangesCall { collection: routes.first_group, shard, minimum_index, query };
         let select = |response| if let Response::ChangesWithHistory(reply) = response { reply } else { None };
         let reply = self.call_any_replica(routes, shard, Request::ChangesWithHistory(call, index), select, deadline);
-        reply.await?.map(|(_, hash, _)| hash).map_err(create_expiry_error)
+        reply.await?.map(|(_, hash, _)| hash).map_err(convert_expiry)
     }
 }

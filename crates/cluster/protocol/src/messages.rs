@@ -104,6 +104,17 @@ pub enum Request {
         /// The shards.
         shards: Vec<ShardId>,
     },
+    /// Reads a page of one replica for a reader with one cursor for each shard. It needs version 6.
+    Page {
+        /// The collection's first group.
+        collection: u64,
+        /// The shard.
+        shard: ShardId,
+        /// The log index that the replica must have applied.
+        minimum_index: LogIndex,
+        /// The query.
+        query: Arc<raftsearch_model::PageQuery>,
+    },
 }
 
 /// The arguments of [`Request::TextScan`].
@@ -166,6 +177,8 @@ pub enum Response {
     NeedsVersion(FormatVersion),
     /// The response to [`Request::ListSplits`], with the recovery epoch of the node's metadata.
     Splits(u64, Vec<SplitRoute>),
+    /// The response to [`Request::Page`], or `None` if the node has no view to read.
+    Page(Option<Result<raftsearch_model::PageReply, FeedExpiry>>),
 }
 
 impl Response {
@@ -179,6 +192,7 @@ impl Response {
             Self::Forward(reply) => {
                 reply.result.iter().flat_map(|response| &response.hits).map(Hit::estimate_byte_count).sum()
             }
+            Self::Page(Some(Ok(reply))) => reply.estimate_byte_count(),
             Self::Changes(Some(Ok(reply))) | Self::ChangesWithHistory(Some(Ok((reply, ..)))) => {
                 reply.changes.iter().map(DocumentChange::estimate_byte_count).sum()
             }

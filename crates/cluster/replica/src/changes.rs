@@ -58,7 +58,7 @@ impl Service {
     }
 
     /// Returns the result of `read`, or `None` unless the local replica applies `minimum_index` in time.
-    async fn read_replica<T: Send + 'static>(
+    pub(super) async fn read_replica<T: Send + 'static>(
         &self,
         collection: u64,
         shard: ShardId,

@@ -153,6 +153,10 @@ impl Service {
             Request::DeletedVersions { collection, shard, minimum_index, after } => {
                 Box::pin(self.list_deleted_versions(collection, shard, minimum_index, after, deadline)).await
             }
+            Request::Page { collection, shard, minimum_index, query } => {
+                let read = move |reader: &raftsearch_shard::ShardReader| reader.read_page(&query);
+                Box::pin(self.read_replica(collection, shard, minimum_index, deadline, read)).await.map(Response::Page)
+            }
             Request::TextScan(call) => Box::pin(self.scan_text(call, deadline)).await,
             Request::Describe { collection, with_digest } => {
                 Box::pin(self.describe_replicas(collection, None, with_digest)).await

@@ -28,6 +28,7 @@ mod idempotency;
 mod key_table;
 mod operation;
 mod output;
+mod page;
 mod recent_writes;
 mod reindex;
 mod retries;

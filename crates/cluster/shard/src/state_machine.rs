@@ -146,12 +146,19 @@ impl ShardReader {
         &self,
         query: &ChangeQuery,
     ) -> raftsearch_index::Result<Option<Result<ShardChanges, FeedExpiry>>> {
-        let view = self.get_view();
+        self.read_view_changes(&self.get_view(), query)
+    }
+
+    pub(crate) fn read_view_changes(
+        &self,
+        view: &View,
+        query: &ChangeQuery,
+    ) -> raftsearch_index::Result<Option<Result<ShardChanges, FeedExpiry>>> {
         if view.get_format_version() < FormatVersion::V2 || view.get_log_index() < query.after.get_minimum_index() {
             return Ok(None);
         }
-        let deletions = self.deletions.lock().copy_suffix(feed::get_deletion_start(query.after, &view).0);
-        match feed::read_changes(&view, &deletions, self.owned_keys, query) {
+        let deletions = self.deletions.lock().copy_suffix(feed::get_deletion_start(query.after, view).0);
+        match feed::read_changes(view, &deletions, self.owned_keys, query) {
             Err(_) if !self.deletions.lock().retains_chunks(&deletions) => Ok(None),
             result => result.map(Some),
         }

@@ -11,7 +11,8 @@ use raftsearch_model::json::{self, CountJson, DEFAULT_DELETION_TIMEOUT, DEFAULT_
 use raftsearch_model::limits::MAX_RESULT_WINDOW;
 use raftsearch_model::{
     ChangesPage, ChangesRequest, Deletion, DeletionPreview, Document, ExportedVersion, MAX_IMPORTED_VERSIONS,
-    SearchRequest, ShardId, SynonymPage, SynonymSet, TenantSynonyms, VersionExportRequest, VersionImport, VersionPage,
+    SearchRequest, ShardChangesRequest, ShardId, ShardPage, SynonymPage, SynonymSet, TenantSynonyms,
+    VersionExportRequest, VersionImport, VersionPage,
 };
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
@@ -68,6 +69,13 @@ impl Collection {
             ..request.clone()
         });
         self.call(Method::POST, "changes", body, request.timeout, json::decode_changes_page).await
+    }
+
+    /// Returns a page for each read of `request`, or the cursors of its `start`. It needs the permissions of a backup.
+    pub async fn read_shard_changes(&self, request: ShardChangesRequest) -> Result<Vec<ShardPage>> {
+        let request = ShardChangesRequest { vector_encoding: self.get_vector_encoding(), ..request };
+        let body = json::encode_shard_changes_request(&request);
+        self.call(Method::POST, "shard_changes", body, request.timeout, json::decode_shard_pages).await
     }
 
     /// Returns what [`Collection::delete_by_query`] would delete, and deletes nothing.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Error, ErrorCode};
+use crate::{Error, ErrorCode, ErrorReason};
 
 /// The body of every failed request.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -18,6 +18,9 @@ pub struct ErrorResponseJson {
 #[schema(as = Error)]
 pub struct ErrorJson {
     code: ErrorCode,
+    /// A stable string that tells the causes of `code` apart, where it has several.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<ErrorReason>,
     /// A description that names the field and the value.
     message: String,
     /// All affected shards, for `shards_unreachable` and `token_not_reached`, and for a `no_quorum` of a search that could not confirm its synonyms.
@@ -30,10 +33,12 @@ pub struct ErrorJson {
 }
 
 impl From<Error> for ErrorResponseJson {
-    fn from(Error { code, message, unreachable_shards, token }: Error) -> Self {
+    fn from(Error { code, message, unreachable_shards, token, reason }: Error) -> Self {
         let names_shards = matches!(code, ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached);
         let unreachable_shards = names_shards.then_some(unreachable_shards);
-        Self { error: ErrorJson { code, message, unreachable_shards, token: token.map(|token| token.to_string()) } }
+        Self {
+            error: ErrorJson { code, reason, message, unreachable_shards, token: token.map(|token| token.to_string()) },
+        }
     }
 }
 
@@ -41,6 +46,6 @@ impl From<ErrorResponseJson> for Error {
     fn from(ErrorResponseJson { error }: ErrorResponseJson) -> Self {
         let unreachable_shards = error.unreachable_shards.unwrap_or_default();
         let token = error.token.and_then(|token| token.parse().ok()).map(Box::new);
-        Self { code: error.code, message: error.message, unreachable_shards, token }
+        Self { code: error.code, message: error.message, unreachable_shards, token, reason: error.reason }
     }
 }

@@ -45,7 +45,9 @@ pub struct ChangesRequestJson {
     timeout_ms: Option<u64>,
 }
 
-fn deserialize_tenant<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+pub(super) fn deserialize_tenant<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<String>, D::Error> {
     // A query string has no raw JSON value, which the identifiers of other requests are read from.
     match Value::deserialize(deserializer)? {
         Value::Null => Ok(None),
@@ -94,7 +96,7 @@ enum ChangeKind {
 /// A document's state after a put or a patch, or its deletion.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[schema(as = DocumentChange)]
-struct DocumentChangeJson<'a> {
+pub(super) struct DocumentChangeJson<'a> {
     op: ChangeKind,
     id: Cow<'a, str>,
     /// Present exactly in a multi-tenant collection.
@@ -119,7 +121,7 @@ struct DocumentChangeJson<'a> {
 }
 
 impl<'a> DocumentChangeJson<'a> {
-    fn new(change: &'a DocumentChange, encoding: VectorEncoding) -> Self {
+    pub(super) fn new(change: &'a DocumentChange, encoding: VectorEncoding) -> Self {
         let (op, ContentJson { text, vector, metadata, chunks }) = match change {
             DocumentChange::Written(document) => (ChangeKind::Put, ContentJson::new(&document.content, encoding)),
             DocumentChange::Deleted { .. } => (ChangeKind::Delete, ContentJson::default()),
@@ -128,7 +130,7 @@ impl<'a> DocumentChangeJson<'a> {
         Self { op, id: id.into(), tenant: format_tenant(tenant), version, text, vector, metadata, chunks }
     }
 
-    fn into_change(self) -> Result<DocumentChange> {
+    pub(super) fn into_change(self) -> Result<DocumentChange> {
         let Self { op, id, tenant, version, text, vector, metadata, chunks } = self;
         let key = DocumentKey::new(tenant.unwrap_or_default(), id);
         if op == ChangeKind::Delete {

@@ -125,12 +125,7 @@ impl Node {
                 context.confirm_shard_map(&entry.routes).await?;
             }
             let page = member.coordinator.read_changes(&entry.routes, request, deadline).await?;
-            let (state, id) = (member.catalog.get_state(), entry.routes.id);
-            if !state.read_feeds.contains(&id) {
-                // The next page repeats a failed attempt.
-                let deadline = deadline.min(member.runtime.now() + super::OPTIONAL_SYNC_TIMEOUT);
-                member.propose_command(Command::RecordFeedReader(id), deadline).await.ok();
-            }
+            context.record_feed_reader(entry.routes.id).await;
             Ok(page)
         };
         let read = context.run_on_collection(collection, |_| false, read);
@@ -183,6 +178,16 @@ impl Node {
             }
         };
         context.run_on_collection(collection, |_| false, purge).await
+    }
+}
+
+impl Context<'_> {
+    /// Makes purges wait for the readers of the feed of the generation `id`. The next page repeats a failed attempt.
+    pub(super) async fn record_feed_reader(&self, id: raftsearch_model::CollectionId) {
+        if !self.member.catalog.get_state().read_feeds.contains(&id) {
+            let deadline = self.deadline.min(self.member.runtime.now() + super::OPTIONAL_SYNC_TIMEOUT);
+            self.member.propose_command(Command::RecordFeedReader(id), deadline).await.ok();
+        }
     }
 }
 

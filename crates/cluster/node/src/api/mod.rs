@@ -15,6 +15,7 @@ mod reindex;
 mod requests;
 mod restores;
 mod roles;
+mod shard_changes;
 mod shard_loads;
 mod splits;
 mod synonyms;

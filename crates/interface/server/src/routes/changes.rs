@@ -1,13 +1,14 @@
 //! The change feed.
 
 use axum::extract::State;
-use raftsearch_model::json::{self, ChangesPageJson, ChangesRequestJson};
+use raftsearch_model::json::{self, ChangesPageJson, ChangesRequestJson, ShardChangesRequestJson, ShardPageListJson};
 use raftsearch_model::{Action, ChangesRequest, DocumentChange};
 
 use super::access::ReadCall;
 use super::client_version::ClientKind;
 use super::collections::CollectionPath;
 use crate::authorization::Caller;
+use crate::body::RequestBody;
 use crate::extract::{PathParameters, QueryParameters};
 use crate::response::ApiResult;
 use crate::state::{ServerState, SharedState};
@@ -39,6 +40,26 @@ pub(super) async fn post_changes(
 ) -> ApiResult {
     let request = body.parse(&state.bodies, json::decode_changes_request).await?;
     read_changes(&state, &caller, client, &collection, request).await
+}
+
+/// Returns the changes, the hashes or some documents of up to 256 shards, each with its own cursor and result.
+///
+/// It needs the action `backup` and cluster version 6, and also works in a standby.
+#[utoipa::path(post, path = "/v1/collections/{collection}/shard_changes", tag = "documents",
+    params(CollectionPath), request_body = ShardChangesRequestJson,
+    responses((status = 200, description = "The pages, each of which may have an `error`.", body = ShardPageListJson)))]
+pub(super) async fn post_shard_changes(
+    State(state): SharedState,
+    caller: Caller,
+    PathParameters(CollectionPath { collection }): PathParameters<CollectionPath>,
+    mut body: RequestBody,
+) -> ApiResult {
+    super::export::authorize_export(&caller, &collection)?;
+    let request = body.parse(&state.bodies, json::decode_shard_changes_request).await?;
+    let encoding = request.vector_encoding;
+    let pages = state.node.read_shard_changes(&collection, request).await?;
+    caller.confirm_key(&state).await?;
+    Ok(json::split_shard_pages(pages).with_vector_encoding(encoding).into())
 }
 
 async fn read_changes(

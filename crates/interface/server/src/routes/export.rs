@@ -47,7 +47,7 @@ pub(super) struct SynonymExportQuery {
     after: Option<String>,
 }
 
-fn authorize_export(caller: &Caller, collection: &str) -> raftsearch_model::Result<()> {
+pub(super) fn authorize_export(caller: &Caller, collection: &str) -> raftsearch_model::Result<()> {
     caller.authorize_collection(&[Action::Backup, Action::Admin], collection)?;
     caller.authorize_collection(&[Action::Backup, Action::Search], collection)
 }

@@ -95,6 +95,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(documents::write_bulk))
         .routes(routes!(search::search_documents))
         .routes(routes!(changes::get_changes, changes::post_changes))
+        .routes(routes!(changes::post_shard_changes))
         .routes(routes!(synonyms::get_synonyms, synonyms::set_synonyms))
         .routes(routes!(data::get_documents))
         .routes(routes!(data::count_documents))
