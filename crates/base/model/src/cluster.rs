@@ -140,6 +140,8 @@ pub enum HealthCode {
     UpgradeRequired,
     /// A restore job is running, or its command has stopped.
     RestoreUnfinished,
+    /// A standby is more than 10 s behind its source, is in its first copy, or has diverged.
+    StandbyLagging,
 }
 
 /// One cause of a cluster's status, or of a refusal to stop a node.

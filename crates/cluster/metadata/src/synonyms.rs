@@ -58,12 +58,14 @@ impl ClusterState {
     pub(crate) fn set_synonyms(&mut self, change: SynonymChange, index: LogIndex) -> Result<Outcome> {
         let SynonymChange { collection: id, tenant, set, base_index } = change;
         let collection = self.find_undropped_generation(id).cloned();
+        // Its proposer has checked the roles.
+        let role_index = collection.as_ref().map_or(0, |collection| self.get_role_index(&collection.name));
         let store = &mut self.synonyms;
         let last_index = self.synonym_indexes.get_index(&tenant, store.last_index);
         // The change may be that of a restore job that has ended, or whose alias has moved.
         let job_index =
             if self.version >= FormatVersion::V5 { self.last_settings_index.max(self.last_alias_index) } else { 0 };
-        let Some(collection) = collection.filter(|_| base_index >= last_index.max(job_index)) else {
+        let Some(collection) = collection.filter(|_| base_index >= last_index.max(job_index).max(role_index)) else {
             return Ok(Outcome::Outdated);
         };
         let old_bytes = store.find_set(&collection.name, &tenant).map_or(0, |old| count_bytes(&tenant, old));

@@ -38,6 +38,7 @@ struct ExpectedGroup<'a> {
 pub(crate) struct HealthSnapshot {
     /// When the reports were requested.
     pub start_time: Instant,
+    unix_time_ms: u64,
     state: Arc<ClusterState>,
     /// Whether `state` is known to be current.
     is_synced: bool,
@@ -118,7 +119,7 @@ pub(crate) fn create_report(multiraft: &MultiRaft) -> NodeReport {
 impl HealthSnapshot {
     pub async fn collect(member: &Member, is_synced: bool) -> Self {
         let (multiraft, state) = (&member.multiraft, member.catalog.get_state());
-        let start_time = member.runtime.now();
+        let (start_time, unix_time_ms) = (member.runtime.now(), member.runtime.clock.get_unix_time_ms());
         let calls = state.nodes.keys().filter(|&&node| multiraft.is_node_alive(node)).map(|&node| async move {
             if node == member.config.id {
                 return Some((node, (create_probed_report(member).await, multiraft.get_problems())));
@@ -130,7 +131,7 @@ impl HealthSnapshot {
         let (snapshot, upgrade_cause) = (member.catalog.snapshot.load(), find_upgrade_cause(member));
         let parent_groups =
             snapshot.entries.values().flat_map(|it| it.routes.iter_starting_groups(start_time)).collect();
-        Self { start_time, state, is_synced, upgrade_cause, reports, problems, parent_groups }
+        Self { start_time, unix_time_ms, state, is_synced, upgrade_cause, reports, problems, parent_groups }
     }
 
     pub fn has_node(&self, node: NodeId) -> bool {
@@ -213,6 +214,7 @@ impl HealthSnapshot {
         if let Some(cause) = self.upgrade_cause {
             reasons.push(HealthReason { code: HealthCode::UpgradeRequired, message: cause.into() });
         }
+        reasons.extend(crate::standby_health::list_standby_reasons(&self.state, self.unix_time_ms));
         for job in self.state.list_restore_jobs() {
             reasons.push(HealthReason { code: HealthCode::RestoreUnfinished, message: job.describe() });
         }

@@ -11,6 +11,7 @@ impl Node {
     pub fn record_health_metrics(&self) {
         let Some(member) = self.0.member.get() else { return };
         let (state, report) = (member.catalog.get_state(), create_report(&member.multiraft));
+        crate::standby_health::record_standby_metrics(&state, member.runtime.clock.get_unix_time_ms());
         let collections = state.collections.values();
         // Only a leader knows which replicas vote. The metadata also lists the learners.
         let count_voters = |group| Some(report.replicas.get(&group)?.led_configuration.as_ref()?.voters.len());

@@ -14,6 +14,7 @@ mod health_metrics;
 mod member;
 mod peers;
 mod removal_marker;
+mod standby_health;
 mod text_settings;
 mod upgrade;
 

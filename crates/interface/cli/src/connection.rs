@@ -1,6 +1,6 @@
 //! The options of commands that talk to a running cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -54,16 +54,29 @@ impl ConnectionArguments {
     }
 
     pub fn create_client(&self, retry_timeout: Duration) -> Result<Client> {
-        let api_key = match &self.api_key_file {
-            Some(path) => {
-                Some(std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?)
-            }
-            None => std::env::var("RAFTSEARCH_API_KEY").ok(),
-        };
-        let options =
-            ClientOptions { retry_timeout, api_key, ca_file: self.ca_file.clone(), ..ClientOptions::default() };
-        Ok(Client::with_options(&self.urls, options)?)
+        create_client(
+            &self.urls,
+            self.api_key_file.as_deref(),
+            "RAFTSEARCH_API_KEY",
+            self.ca_file.clone(),
+            retry_timeout,
+        )
     }
+}
+
+/// Creates a client with the key in `key_file`, or else in the environment's `key_variable`.
+pub fn create_client(
+    urls: &[String],
+    key_file: Option<&Path>,
+    key_variable: &str,
+    ca_file: Option<PathBuf>,
+    retry_timeout: Duration,
+) -> Result<Client> {
+    let api_key = match key_file {
+        Some(path) => Some(std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?),
+        None => std::env::var(key_variable).ok(),
+    };
+    Ok(Client::with_options(urls, ClientOptions { retry_timeout, api_key, ca_file, ..ClientOptions::default() })?)
 }
 
 /// Returns the collection of the alias `name`, or `name` if it is none or the API key may not list aliases.

@@ -64,6 +64,10 @@ enum Command {
     Reindex(reindex::Arguments),
     /// Make collections, or one tenant, a standby, which refuses the writes of clients.
     Demote(standby::DemotionArguments),
+    /// Keep the collections of this cluster, or one tenant, equal to those of another, until they are promoted.
+    Follow(standby::follow::Arguments),
+    /// Make standbys primaries: without a loss if their source is available, or else with that of the last writes.
+    Promote(standby::promote::Arguments),
     /// Search a collection.
     Search(search::Arguments),
     /// Load a synthetic corpus, drive it over HTTP, check the answers, and report latency and throughput.
@@ -123,6 +127,8 @@ fn run_command() -> Result<()> {
         Command::Recover(arguments) => run_async(recover::run(arguments)),
         Command::Reindex(arguments) => run_async(reindex::run(arguments)),
         Command::Demote(arguments) => run_async(standby::run_demotion(arguments)),
+        Command::Follow(arguments) => run_async(standby::follow::run(arguments)),
+        Command::Promote(arguments) => run_async(standby::promote::run(arguments)),
         Command::Search(arguments) => run_on_this_thread(search::run(arguments)),
         Command::Export(arguments) => run_async(export::run(arguments)),
         Command::Backup(arguments) => run_async(backup::run_backup(arguments)),

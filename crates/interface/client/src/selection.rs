@@ -168,7 +168,13 @@ impl Collection {
 
     /// Removes deleted and replaced documents from the disks of all nodes.
     pub async fn purge(&self) -> Result<()> {
-        self.call(Method::POST, "purge", Vec::new(), DEFAULT_DELETION_TIMEOUT, |_| Ok(())).await
+        self.purge_within(DEFAULT_DELETION_TIMEOUT).await
+    }
+
+    /// Like [`Collection::purge`], with another `timeout` than a minute.
+    pub async fn purge_within(&self, timeout: Duration) -> Result<()> {
+        let route = format!("purge?timeout_ms={}", timeout.as_millis());
+        self.call(Method::POST, &route, Vec::new(), timeout, |_| Ok(())).await
     }
 
     async fn post_selection<T>(

@@ -203,10 +203,13 @@ impl Cluster {
     pub(crate) async fn set_side_role(
         &self,
         name: &'static str,
-        tenant: Option<&'static str>,
+        tenant: Option<&str>,
         request: RoleRequest,
     ) -> Result<Result<RoleStatus>, String> {
-        self.repeat_request(request, |node, request| async move { node.set_role(name, tenant, request).await }).await
+        let set_role = |node: Node, (tenant, request): (Option<String>, _)| async move {
+            node.set_role(name, tenant.as_deref(), request).await
+        };
+        self.repeat_request((tenant.map(str::to_owned), request), set_role).await
     }
 
     pub(crate) async fn read_side_contents(

@@ -24,6 +24,7 @@ mod counters;
 mod deleting;
 mod demoting;
 mod faults;
+mod following;
 mod forced_recovery;
 mod growth;
 mod inspection;

@@ -191,8 +191,13 @@ async fn run_workload(
         let has_deletions = scenario.has_chunks && cluster.sample_event(0.5);
         if has_deletions { cluster.run_deletions(scenario, end).await } else { Ok(()) }
     };
-    let run_standbys =
-        async { if scenario.has_standbys { cluster.run_demotions(scenario, injector, end).await } else { Ok(()) } };
+    let run_standbys = async {
+        match scenario.has_standbys.then(|| cluster.sample_event(0.6)) {
+            Some(true) => cluster.run_follower(scenario, end).await,
+            Some(false) => cluster.run_demotions(scenario, injector, end).await,
+            None => Ok(()),
+        }
+    };
     let run_churn =
         async { futures::try_join!(run_churn, run_restores, run_merges, run_deletions, run_standbys).map(drop) };
     let run_upgrade = async {

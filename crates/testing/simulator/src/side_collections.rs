@@ -6,6 +6,7 @@ use rand::Rng;
 
 use crate::client::ADMINISTRATION_TIMEOUT;
 use crate::convergence::{PROGRESS_TIMEOUT, REQUEST_TIMEOUT};
+use crate::faults::Fault;
 use crate::{Cluster, Scenario};
 
 pub(crate) fn is_outage(error: &Error) -> bool {
@@ -13,6 +14,11 @@ pub(crate) fn is_outage(error: &Error) -> bool {
 }
 
 impl Scenario {
+    /// Returns whether too few nodes may be left for the replicas of a later collection.
+    pub(crate) fn may_remove_nodes(&self) -> bool {
+        self.faults.iter().any(|fault| matches!(fault, Fault::Drain | Fault::PermanentFailure))
+    }
+
     /// Returns the settings of a small multi-tenant collection with the replicas and the routing of the main one.
     pub(crate) fn create_side_request(&self) -> CollectionRequest {
         let CollectionRequest { replicas, routing, .. } = self.collection;

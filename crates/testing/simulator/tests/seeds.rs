@@ -52,6 +52,8 @@ fn seeds_200_to_319_keep_every_promise_with_combined_features() {
             "simulator_text_deletions",
             "simulator_ended_merges",
             "simulator_demotions",
+            "simulator_promotions",
+            "simulator_standby_repairs",
             "simulator_splits_during_merges",
             "simulator_rollbacks_during_splits",
             "simulator_interrupted_splits",

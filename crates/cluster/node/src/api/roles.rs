@@ -7,8 +7,8 @@ use raftsearch_controller::commit_role_fence;
 use raftsearch_coordinator::CollectionRoutes;
 use raftsearch_metadata::{ClusterState, Command, Outcome, RoleCommand};
 use raftsearch_model::{
-    Consistency, ErrorCode, FollowerProgress, FormatVersion, LogIndex, Requester, Result, RoleRequest, RoleStatus,
-    SearchRequest, WriteResult, compute_tenant_digest, parse_write_name,
+    CollectionId, CollectionRoles, Consistency, ErrorCode, FollowerProgress, FormatVersion, LogIndex, Requester,
+    Result, RoleRequest, RoleStatus, SearchRequest, WriteResult, compute_tenant_digest, parse_write_name,
 };
 use raftsearch_routing::StaleRoute;
 use xxhash_rust::xxh3::xxh3_64;
@@ -130,8 +130,20 @@ impl Context<'_> {
 
 /// Returns `routes` for the follower that writes to `name`, if that is the name of one.
 pub(super) fn select_writer_routes(name: &str, routes: &Arc<CollectionRoutes>) -> Result<Arc<CollectionRoutes>> {
-    let follower = parse_write_name(name).and_then(|(_, id)| routes.generation.roles.roles.find_follower(id));
-    routes.derive_requester_routes(follower.map_or(Requester::Client, |(scope, _)| Requester::Follower(scope)))
+    routes.derive_requester_routes(identify_writer(&routes.generation.roles.roles, name))
+}
+
+/// Fails unless a write to `name` may change `tenant` of the collection that has or had the generation `id`.
+pub(super) fn check_writer_role(state: &ClusterState, name: &str, id: CollectionId, tenant: &str) -> Result<()> {
+    let Some((own_name, records)) = state.find_successor(id).and_then(|it| state.roles.get_key_value(&it.name)) else {
+        return Ok(());
+    };
+    records.roles.check_access(own_name, identify_writer(&records.roles, name), Some(tenant))
+}
+
+fn identify_writer(roles: &CollectionRoles, name: &str) -> Requester {
+    let follower = parse_write_name(name).and_then(|(_, id)| roles.find_follower(id));
+    follower.map_or(Requester::Client, |(scope, _)| Requester::Follower(scope))
 }
 
 /// Refuses a search of a standby, whose hits the primary may have deleted, unless its consistency allows that.

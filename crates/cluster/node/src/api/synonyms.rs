@@ -57,6 +57,7 @@ impl Node {
             if parse_write_name(collection).is_some() && state.find_by_write_name(collection).is_none() {
                 return Err(create_not_found_error(collection));
             }
+            super::roles::check_writer_role(state, collection, id.clone()?, tenant)?;
             Ok(plan_synonyms(state, id.clone()?, tenant, &set))
         };
         context.commit_request(plan).await?;

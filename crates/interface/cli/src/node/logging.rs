@@ -6,10 +6,10 @@ use std::io::IsTerminal;
 use raftsearch_runtime::system::LogOutput;
 use tracing_subscriber::EnvFilter;
 
-use super::arguments::LogFormat;
+pub use super::arguments::LogFormat;
 
 /// Logs to the standard error, at the levels that `RUST_LOG` gives.
-pub(super) fn initialize_logging(format: LogFormat) {
+pub fn initialize_logging(format: LogFormat) {
     let (filter, error) = match EnvFilter::builder().with_default_directive(tracing::Level::INFO.into()).from_env() {
         Ok(filter) => (filter, None),
         Err(error) => (EnvFilter::new("info"), Some(error)),

@@ -3,7 +3,7 @@
 mod admin_keys;
 mod arguments;
 mod file_limit;
-mod logging;
+pub mod logging;
 mod permissions;
 mod settings_file;
 

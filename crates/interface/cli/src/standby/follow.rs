@@ -1,0 +1,190 @@
+//! `raftsearch follow`.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use raftsearch_client::Client;
+use raftsearch_follower::{Checkpoint, CheckpointStore, Follower, Pace};
+use tracing::Instrument;
+
+use super::aliases::copy_aliases;
+use super::api::RemoteCollection;
+use super::{SourceArguments, describe_scope, select_collections};
+use crate::connection::ConnectionArguments;
+use crate::node::logging::{LogFormat, initialize_logging};
+use crate::signals::StopSignals;
+
+/// The follower repeats failed requests itself, and logs each failure.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often new collections and changed aliases are looked for.
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+#[command(mut_arg("from", |argument| argument.required(true)))]
+pub struct Arguments {
+    /// The collections or aliases of the source [default: all, and those that are created later].
+    collections: Vec<String>,
+    /// The file in which the command keeps its position. Without that file, it can continue only after `demote`.
+    #[arg(long, value_name = "FILE")]
+    checkpoint: PathBuf,
+    /// Follow only this tenant, which must have been demoted in this cluster.
+    #[arg(long, requires = "collections")]
+    tenant: Option<String>,
+    /// The format of the log.
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    #[command(flatten)]
+    source: SourceArguments,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+/// The checkpoints of all collections, by name.
+struct CheckpointFile {
+    path: PathBuf,
+    checkpoints: RefCell<BTreeMap<String, Checkpoint>>,
+    write_lock: futures::lock::Mutex<()>,
+}
+
+impl CheckpointFile {
+    fn open(path: &Path) -> Result<Self> {
+        let checkpoints = match std::fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
+            bytes => serde_json::from_slice(&bytes?).context("it is no checkpoint of `follow`")?,
+        };
+        Ok(Self { path: std::path::absolute(path)?, checkpoints: checkpoints.into(), write_lock: Default::default() })
+    }
+}
+
+/// The part of the file that belongs to the collection `name`.
+struct CollectionStore<'a> {
+    file: &'a CheckpointFile,
+    name: &'a str,
+}
+
+impl CheckpointStore for CollectionStore<'_> {
+    async fn save_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let Self { file, name } = *self;
+        file.checkpoints.borrow_mut().insert(name.to_owned(), checkpoint.clone());
+        let _exclusion = file.write_lock.lock().await;
+        let (bytes, path) = (serde_json::to_vec(&*file.checkpoints.borrow())?, file.path.clone());
+        let result = tokio::task::spawn_blocking(move || replace_file(&path, &bytes)).await?;
+        result.with_context(|| format!("cannot write {}", file.path.display()))
+    }
+}
+
+fn replace_file(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    let directory = path.with_file_name("");
+    let mut file = tempfile::Builder::new().prefix(".partial-checkpoint-").tempfile_in(&directory)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    std::fs::File::open(directory)?.sync_all()
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    initialize_logging(arguments.log_format);
+    let mut signals = StopSignals::install()?;
+    let path = &arguments.checkpoint;
+    let file = CheckpointFile::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let (source, target) =
+        (arguments.source.create_client(RETRY_TIMEOUT)?, arguments.connection.create_client(RETRY_TIMEOUT)?);
+    tokio::select! {
+        result = follow_collections(&arguments, &source, &target, &file) => result,
+        () = signals.wait() => Ok(()),
+    }
+}
+
+/// Returns once the followers of all collections have ended. One that fails stops no other.
+async fn follow_collections(
+    arguments: &Arguments,
+    source: &Client,
+    target: &Client,
+    file: &CheckpointFile,
+) -> Result<()> {
+    let (runtime, tenant) = (&raftsearch_runtime::system::create_runtime(), arguments.tenant.as_deref());
+    let follow_collection = async |name: String| {
+        let (source, standby) = (&RemoteCollection::new(source, &name), &RemoteCollection::new(target, &name));
+        let follower = Follower {
+            runtime,
+            source,
+            standby,
+            tenant,
+            store: &CollectionStore { file, name: &name },
+            pace: Pace::default(),
+        };
+        let checkpoint = file.checkpoints.borrow().get(&name).cloned().unwrap_or_default();
+        let subject = describe_scope(&name, tenant);
+        tracing::info!("following {subject}");
+        let result = follower.run(checkpoint).instrument(tracing::info_span!("follow", collection = name)).await;
+        match &result {
+            Ok(()) => tracing::info!("{subject} has been promoted"),
+            Err(error) => tracing::error!("cannot follow {subject}: {error:#}"),
+        }
+        result.with_context(|| format!("cannot follow {subject}"))
+    };
+    let (sender, mut new_names) = futures::channel::mpsc::unbounded();
+    let discover = async {
+        let mut names = BTreeSet::new();
+        loop {
+            if names.is_empty() || arguments.collections.is_empty() {
+                match list_followed_names(arguments, source, target, file).await {
+                    Ok(found) => sender
+                        .unbounded_send(Vec::from_iter(found.into_iter().filter(|it| names.insert(it.clone()))))?,
+                    Err(error) if error.is_transient() || !names.is_empty() => {
+                        tracing::warn!("cannot list the collections: {error}")
+                    }
+                    Err(error) => return Err::<Infallible, _>(error).context("cannot list the collections"),
+                }
+            }
+            if tenant.is_none()
+                && let Err(error) = copy_aliases(source, target, &Vec::from_iter(names.iter().cloned())).await
+            {
+                tracing::warn!("cannot copy the aliases: {error}");
+            }
+            tokio::time::sleep(DISCOVERY_INTERVAL).await;
+        }
+    };
+    let follow_all = async {
+        let (mut followers, mut errors) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            tokio::select! {
+                Some(names) = new_names.next() => followers.extend(names.into_iter().map(&follow_collection)),
+                Some(result) = followers.next() => {
+                    errors.extend(result.err().map(|error| format!("{error:#}")));
+                    if followers.is_empty() {
+                        ensure!(errors.is_empty(), errors.join("; "));
+                        return Ok(());
+                    }
+                }
+            }
+        }
+    };
+    tokio::select! {
+        Err(error) = discover => Err(error),
+        result = follow_all => result,
+    }
+}
+
+/// Returns the selected collections of the source. Without a selection, it adds the standbys whose source has been dropped, so
+/// that their divergence is reported.
+async fn list_followed_names(
+    arguments: &Arguments,
+    source: &Client,
+    target: &Client,
+    file: &CheckpointFile,
+) -> raftsearch_client::Result<Vec<String>> {
+    let mut names = select_collections(source, &arguments.collections).await?;
+    if arguments.collections.is_empty() {
+        let existing_names = target.list_collections().await?;
+        names.extend(existing_names.into_iter().filter(|name| file.checkpoints.borrow().contains_key(name)));
+    }
+    Ok(names)
+}
