@@ -173,6 +173,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A restore has not finished. If its command has stopped, repeat it or run raftsearch cancel-restore."
+      - alert: RaftsearchStandbyLagging
+        expr: raftsearch_standby_lag_seconds > 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A standby is behind its source, or in its first copy. Read the log of raftsearch follow, or start it."
       - alert: RaftsearchUpgradeRequired
         expr: raftsearch_upgrade_required > 0
         for: 1m

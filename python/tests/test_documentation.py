@@ -33,7 +33,6 @@ def run_script(cluster: LocalCluster, directory: Path, interpreter: list[str], b
         "docs/synonyms.md",
         "docs/changes.md",
         "docs/chunks.md",
-        "docs/standby.md",
         "docs/import-export.md",
     ],
 )

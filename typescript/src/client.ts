@@ -129,6 +129,16 @@ export class Client {
     await this.#sendChange("POST", `/v1/keys/${escapeSegment("keyId", keyId)}/confirm`);
   }
 
+  /** Returns a page of API keys with the hashes of their secrets, for another cluster to import. */
+  async exportKeys(request: Schemas["KeyExportRequest"] = {}): Promise<Schemas["KeyExport"]> {
+    return this.#sendChange("POST", "/v1/export_keys", request);
+  }
+
+  /** Stores up to 500 exported API keys, which are refused until they are confirmed. */
+  async importKeys(request: Schemas["KeyImport"]): Promise<void> {
+    await this.#sendChange("POST", "/v1/import_keys", request);
+  }
+
   /** Revokes an API key, and returns once no node accepts it. */
   async revokeKey(keyId: string): Promise<void> {
     await this.#deleteResource("key", `/v1/keys/${escapeSegment("keyId", keyId)}`);

@@ -56,6 +56,7 @@ _DELETION_TIMEOUT_MS = 60_000
 _TENANT_PAGE_SIZE = 10_000
 _MAX_IDS_PER_REQUEST = 10_000
 _MAX_IMPORTED_VERSIONS = 1024
+_MAX_COPIED_KEYS = 500
 _BULK_TIMEOUT_MS = 30_000
 _MAX_TOKENS = 4096
 _MAX_UNCHANGED_RESOLUTIONS = 16
@@ -332,6 +333,25 @@ class ClusterCalls:
     def _confirm_key(self, key_id: str) -> Call[None]:
         """Let an API key work again that a forced recovery or an upgrade has left unconfirmed."""
         yield from self._send("POST", f"{_format_key_path(key_id)}/confirm")
+
+    def _export_keys(self, *, tenant: str | None = None, collections: Sequence[str] | None = None) -> Call[Json]:
+        """Return `keys`, the API keys with the hashes of their secrets, and the ids of those that are `omitted`."""
+        check_list("collections", collections)
+        export: Json = {"keys": [], "omitted": []}
+        request: Json = {"tenant": tenant, "collections": collections}
+        while True:
+            page = yield from self._send("POST", "/v1/export_keys", encode_json(request))
+            export = {name: items + page[name] for name, items in export.items()}
+            if page["next"] is None:
+                return export
+            request["after"] = page["next"]
+
+    def _import_keys(self, keys: Sequence[Json], *, confirm: bool = False) -> Call[None]:
+        """Store exported API keys. Without `confirm`, they are refused until `confirm_key` is called."""
+        for start in range(0, len(keys), _MAX_COPIED_KEYS):
+            batch = list(keys[start : start + _MAX_COPIED_KEYS])
+            body = encode_json({"keys": batch, "confirm": [key["id"] for key in batch if confirm]})
+            yield from self._send("POST", "/v1/import_keys", body)
 
     def _revoke_key(self, key_id: str) -> Call[None]:
         """Revoke an API key, and return once no node accepts it."""

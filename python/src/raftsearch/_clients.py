@@ -160,6 +160,8 @@ class Client(_ClientBase):
     remove_alias = _make_blocking(ClusterCalls._remove_alias)
     list_keys = _make_blocking(ClusterCalls._list_keys)
     confirm_key = _make_blocking(ClusterCalls._confirm_key)
+    export_keys = _make_blocking(ClusterCalls._export_keys)
+    import_keys = _make_blocking(ClusterCalls._import_keys)
     revoke_key = _make_blocking(ClusterCalls._revoke_key)
 
     def close(self) -> None:
@@ -227,6 +229,8 @@ class AsyncClient(_ClientBase):
     remove_alias = _make_async(ClusterCalls._remove_alias)
     list_keys = _make_async(ClusterCalls._list_keys)
     confirm_key = _make_async(ClusterCalls._confirm_key)
+    export_keys = _make_async(ClusterCalls._export_keys)
+    import_keys = _make_async(ClusterCalls._import_keys)
     revoke_key = _make_async(ClusterCalls._revoke_key)
 
     async def aclose(self) -> None:

@@ -133,6 +133,14 @@ test("reads the changes of each shard, and the reason of an expiry", async () =>
   await assert.rejects((await createSession()).readChanges({ cursor }), { reason: "lost_history" });
 });
 
+test("imports and exports an API key", async () => {
+  const [id, grant] = ["0123456789abcdef", { actions: ["search"], tenants: ["moved"] }];
+  await client.importKeys({ keys: [{ id, secret_hash: "A".repeat(43), grant }] });
+  assert.deepEqual((await client.exportKeys({ tenant: "moved" })).omitted, [id]);
+  await client.importKeys({ confirm: [id] });
+  assert.deepEqual((await client.exportKeys({ tenant: "moved" })).keys[0].grant.tenants, ["moved"]);
+});
+
 test("reports wrong credentials", async () => {
   assert.equal((await client.getNodes()).length, 3);
   await assert.rejects(new Client(undefined, { apiKey: "wrong" }).listKeys(), { code: "unauthenticated" });

@@ -143,12 +143,15 @@ pub enum UnconfirmedCause {
     ForcedRecovery,
     /// The key may be from cluster version 1, at which its filter matched other documents.
     AmbiguousFilter,
+    /// The key is a copy from another cluster, which may have revoked it since.
+    Imported,
 }
 
 impl fmt::Display for UnconfirmedCause {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::ForcedRecovery => "a forced recovery of the metadata may have lost its revocation",
+            Self::Imported => "it was imported from another cluster, which may have revoked it",
             Self::AmbiguousFilter => "an upgrade from cluster version 1 may have widened its `filter`",
         })
     }

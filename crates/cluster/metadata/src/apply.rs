@@ -84,8 +84,15 @@ impl ClusterState {
                 return self.create_key(*key, base_index, index);
             }
             Command::SetSynonyms(change) => return self.set_synonyms(change, index),
-            Command::ConfirmKey(id) => self.confirm_key(&id, index),
-            Command::RevokeKey(id) => self.revoke_key(&id, index),
+            Command::CopyKeys(command) => return self.copy_keys(command, index),
+            Command::ConfirmKey(id) => {
+                self.confirm_key(&id, index);
+                self.update_key_copy(&id);
+            }
+            Command::RevokeKey(id) => {
+                self.revoke_key(&id, index);
+                self.update_key_copy(&id);
+            }
             Command::ReportConfigurations(reports) => {
                 reports.into_iter().for_each(|report| self.record_report(report));
                 self.detect_recovered_reindexes();

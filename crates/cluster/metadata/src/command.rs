@@ -198,6 +198,8 @@ pub enum Command {
     MarkLostNodes(Vec<NodeId>),
     /// Changes [`crate::ClusterState::roles`]. It needs version 6.
     Role(crate::RoleCommand),
+    /// Changes [`crate::ClusterState::key_copies`]. It needs version 6.
+    CopyKeys(crate::KeyCopyCommand),
 }
 
 /// The output of a command that was not an error.
@@ -248,8 +250,12 @@ impl Command {
             Self::SetSynonyms(_) | Self::CreateExtendedKey { .. } | Self::Reindex(_) | Self::UpdateSettings { .. } => {
                 FormatVersion::V2
             }
-            Self::Role(_) => FormatVersion::V6,
-            Self::Request(request) if matches!(request.get_command(), Some(Self::Role(_))) => FormatVersion::V6,
+            Self::Role(_) | Self::CopyKeys(_) => FormatVersion::V6,
+            Self::Request(request)
+                if request.get_command().is_some_and(|it| it.get_required_version() >= FormatVersion::V6) =>
+            {
+                FormatVersion::V6
+            }
             Self::Request(_) | Self::RecordFeedReader(_) | Self::ClearMemberLists { .. } => FormatVersion::V3,
             Self::BeginRestore { .. } | Self::FinishRestore(_) | Self::ExpireRecords(_) => FormatVersion::V3,
             Self::Restore(crate::RestoreCommand::FinishFence(_)) => FormatVersion::V5,

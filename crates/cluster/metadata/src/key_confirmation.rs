@@ -33,7 +33,8 @@ impl ClusterState {
         };
         let is_recovered = proven_epoch < get_epoch(self.index);
         let ambiguity = ambiguous_ids.contains(id).then_some(UnconfirmedCause::AmbiguousFilter);
-        is_recovered.then_some(UnconfirmedCause::ForcedRecovery).into_iter().chain(ambiguity).collect()
+        let import = self.key_copies.unconfirmed_ids.contains(id).then_some(UnconfirmedCause::Imported);
+        is_recovered.then_some(UnconfirmedCause::ForcedRecovery).into_iter().chain(ambiguity).chain(import).collect()
     }
 
     /// Returns whether the key `id` exists and needs a confirmation.

@@ -18,6 +18,7 @@ mod command;
 mod creation;
 mod job;
 mod key_confirmation;
+mod key_copies;
 mod key_markers;
 mod keys;
 pub mod legacy;
@@ -44,6 +45,7 @@ mod voters;
 
 pub use command::{Command, ConfigurationReport, Move, Outcome, decode_outcome};
 pub use creation::{check_equal_settings, compute_index_offset, plan_collection};
+pub use key_copies::{KeyCopies, KeyCopyCommand};
 pub use key_markers::is_key_marker;
 pub use load_history::{LoadHistory, ShardLoad, is_placed_by_load};
 pub use rebalance::{Liveness, plan_moves};

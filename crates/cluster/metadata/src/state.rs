@@ -249,6 +249,9 @@ pub struct ClusterState {
     /// The generations of the latest dropped collections, from version 5 on.
     #[serde(skip_serializing_if = "crate::DroppedGenerations::is_empty")]
     pub dropped_generations: crate::DroppedGenerations,
+    /// The API keys that another cluster has too, from version 6 on.
+    #[serde(skip_serializing_if = "crate::KeyCopies::is_empty")]
+    pub key_copies: Arc<crate::KeyCopies>,
     /// The roles and purges of the live collections that have had any, by name, from version 6 on.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub roles: BTreeMap<String, Arc<crate::RoleRecords>>,

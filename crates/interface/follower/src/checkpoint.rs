@@ -49,6 +49,11 @@ impl ShardCheckpoint {
 }
 
 impl Checkpoint {
+    /// Returns the last [`raftsearch_model::FollowerProgress::replicated_until`]. The source has had the standby's history then.
+    pub fn get_replicated_until(&self) -> Option<u64> {
+        self.replicated_until
+    }
+
     /// Replaces the cursors by those of `pages`.
     pub(crate) fn start_shards(&mut self, pages: &[ShardPage], needs_comparison: bool) {
         let create_shard = |page: &ShardPage| ShardCheckpoint { cursor: page.cursor, token: None, needs_comparison };

@@ -77,7 +77,6 @@ impl<Api: CollectionApi, Store: CheckpointStore> Session<'_, Api, Store> {
         if demotion.is_some() {
             self.state.borrow_mut().passed_demotion = demotion;
         }
-        self.save_checkpoint().await?;
         self.wait_until_due(CHECK_INTERVAL_COUNT, |state| state.find_new_demotion().is_some()).await;
         Ok(())
     }
@@ -101,6 +100,7 @@ impl<Api: CollectionApi, Store: CheckpointStore> Session<'_, Api, Store> {
         let progress = self.update_progress();
         let reported_demotion = progress.passed_demotion.clone();
         self.follower.standby.report_progress(progress).await.map_err(Failure::from_standby)?;
+        self.save_checkpoint().await?;
         self.wait_until_due(1, |state| state.passed_demotion != reported_demotion).await;
         Ok(())
     }

@@ -39,7 +39,8 @@ fn create_conditional_promotion(change_id: Option<String>) -> RoleRequest {
 
 impl<Api: CollectionApi> Promotion<'_, Api> {
     /// Demotes all sources, waits for their followers, and promotes all standbys. After a failure, running it again continues.
-    pub async fn run(&self) -> Result<()> {
+    /// Returns false if all were primaries already.
+    pub async fn run(&self) -> Result<bool> {
         let mut pending = Vec::new();
         for collection @ (name, source, standby) in self.collections {
             let is_pending =
@@ -71,7 +72,7 @@ impl<Api: CollectionApi> Promotion<'_, Api> {
             result
                 .with_context(|| format!("the source of {name} is demoted, but its promotion has failed, so repeat it"))
         });
-        join_all(promotions).await.into_iter().collect()
+        join_all(promotions).await.into_iter().collect::<Result<()>>().map(|()| !pending.is_empty())
     }
 
     /// Returns false if an earlier run has promoted `standby`. Fails if the source would refuse writes for long or in vain.

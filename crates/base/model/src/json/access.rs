@@ -10,29 +10,29 @@ use super::parse::decode;
 use crate::{Action, ApiKey, Grant, GrantExtension, HiddenFields, Result, UnconfirmedCause};
 
 /// What a new API key allows.
-#[derive(Debug, Deserialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(as = KeyRequest)]
 pub struct KeyRequestJson<'a> {
     /// A description for people.
-    name: Option<String>,
-    actions: Vec<Action>,
+    pub(super) name: Option<String>,
+    pub(super) actions: Vec<Action>,
     /// The names that requests may use for their collection; by default all.
-    collections: Option<Vec<String>>,
+    pub(super) collections: Option<Vec<String>>,
     /// The tenants; by default all.
     #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifiers")]
-    tenants: Option<Vec<String>>,
+    pub(super) tenants: Option<Vec<String>>,
     /// Further tenants whose documents the key may search and read, but not write.
     #[serde(default, deserialize_with = "super::strings::deserialize_optional_identifiers")]
-    shared_tenants: Option<Vec<String>>,
+    pub(super) shared_tenants: Option<Vec<String>>,
     /// A filter that every document which the key reads must match.
     #[serde(borrow)]
     #[schema(value_type = Option<Object>)]
-    filter: Option<&'a RawValue>,
+    pub(super) filter: Option<&'a RawValue>,
     /// The parts of documents that the key can neither read nor search by: `text.NAME` and `metadata.KEY`.
-    hidden_fields: Option<Vec<String>>,
+    pub(super) hidden_fields: Option<Vec<String>>,
     /// The Unix time, in seconds, from which the key is refused; by default never.
-    expires_at: Option<u64>,
+    pub(super) expires_at: Option<u64>,
 }
 
 /// Decodes the body that creates an API key.
@@ -82,9 +82,12 @@ pub struct KeyJson {
     pub hidden_fields: Vec<String>,
     /// The Unix time, in seconds, from which the key is refused.
     pub expires_at: Option<u64>,
-    /// Why the key gets a 403 until it is confirmed: `forced_recovery` or `ambiguous_filter`. Absent if it works.
+    /// Why the key gets a 403 until it is confirmed: `forced_recovery`, `imported` or `ambiguous_filter`. Absent if it works.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unconfirmed: Vec<UnconfirmedCause>,
+    /// Whether the key has been exported or imported, so that a follower revokes it once its source lacks it. Absent if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_copied: bool,
 }
 
 impl KeyJson {
@@ -113,6 +116,7 @@ impl KeyJson {
             hidden_fields,
             expires_at,
             unconfirmed,
+            is_copied: false,
         }
     }
 }

@@ -9,6 +9,7 @@ mod deleted_versions;
 mod deletions;
 mod documents;
 mod foreign_tokens;
+mod key_copies;
 mod keys;
 mod progress;
 mod reindex;

@@ -12,10 +12,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use raftsearch_client::Client;
 use raftsearch_follower::{Checkpoint, CheckpointStore, Follower, Pace};
+use raftsearch_runtime::Runtime;
 use tracing::Instrument;
 
-use super::aliases::copy_aliases;
 use super::api::RemoteCollection;
+use super::metadata::{copy_aliases, copy_keys, ignore_forbidden};
 use super::{SourceArguments, describe_scope, select_collections};
 use crate::connection::ConnectionArguments;
 use crate::node::logging::{LogFormat, initialize_logging};
@@ -23,8 +24,8 @@ use crate::signals::StopSignals;
 
 /// The follower repeats failed requests itself, and logs each failure.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often new collections and changed aliases are looked for.
-const DISCOVERY_INTERVAL: Duration = Duration::from_secs(2);
+/// How often new collections, aliases and API keys are looked for.
+const DISCOVERY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(mut_arg("from", |argument| argument.required(true)))]
@@ -144,11 +145,6 @@ async fn follow_collections(
                     Err(error) => return Err::<Infallible, _>(error).context("cannot list the collections"),
                 }
             }
-            if tenant.is_none()
-                && let Err(error) = copy_aliases(source, target, &Vec::from_iter(names.iter().cloned())).await
-            {
-                tracing::warn!("cannot copy the aliases: {error}");
-            }
             tokio::time::sleep(DISCOVERY_INTERVAL).await;
         }
     };
@@ -169,7 +165,50 @@ async fn follow_collections(
     };
     tokio::select! {
         Err(error) = discover => Err(error),
+        never = follow_metadata(arguments, source, target, file, runtime), if tenant.is_none() => match never {},
         result = follow_all => result,
+    }
+}
+
+/// Copies the aliases, and without a selection the API keys. Only a follower's progress since the last round shows that the
+/// source is the right cluster, and that a collection's first copy is complete.
+async fn follow_metadata(
+    arguments: &Arguments,
+    source: &Client,
+    target: &Client,
+    file: &CheckpointFile,
+    runtime: &Runtime,
+) -> Infallible {
+    let (mut last_round_time, mut last_notice) = (runtime.clock.get_unix_time_ms(), None);
+    loop {
+        tokio::time::sleep(DISCOVERY_INTERVAL).await;
+        let list_current_names = || {
+            let checkpoints = file.checkpoints.borrow();
+            let current = checkpoints.iter().filter(|(_, it)| it.get_replicated_until() >= Some(last_round_time));
+            Vec::from_iter(current.map(|(name, _)| name.clone()))
+        };
+        let names = list_current_names();
+        if names.is_empty() {
+            continue;
+        }
+        last_round_time = runtime.clock.get_unix_time_ms();
+        let aliases = ignore_forbidden(copy_aliases(source, target, &names).await);
+        let omitted_ids = match arguments.collections.is_empty() {
+            true => ignore_forbidden(copy_keys(source, target, Default::default(), false).await),
+            false => Ok(Some(Vec::new())),
+        };
+        let notice = match (aliases, omitted_ids) {
+            (Err(error), _) => Some(format!("cannot copy the aliases: {error}")),
+            (_, Err(error)) => Some(format!("cannot copy the API keys: {error}")),
+            (Ok(None), _) | (_, Ok(None)) => {
+                Some("aliases and API keys are copied only with `admin` on both clusters".to_owned())
+            }
+            (_, Ok(Some(ids))) => (!ids.is_empty()).then(|| format!("the API keys {ids:?} cannot be copied")),
+        };
+        if let Some(notice) = notice.as_ref().filter(|_| notice != last_notice) {
+            tracing::warn!("{notice}");
+        }
+        last_notice = notice;
     }
 }
 

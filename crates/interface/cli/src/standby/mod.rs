@@ -1,8 +1,8 @@
 //! `raftsearch demote`, `follow` and `promote`.
 
-mod aliases;
 mod api;
 pub mod follow;
+mod metadata;
 pub mod promote;
 
 use std::path::PathBuf;

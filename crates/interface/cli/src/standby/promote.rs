@@ -7,9 +7,10 @@ use futures::future::{join_all, try_join_all};
 use raftsearch_client::Client;
 use raftsearch_follower::{Promotion, promote_with_loss};
 use raftsearch_model::FollowerProgress;
+use raftsearch_model::json::{KeyExportRequestJson, KeyImportJson};
 
-use super::aliases::copy_aliases;
 use super::api::RemoteCollection;
+use super::metadata::{copy_aliases, copy_keys, ignore_forbidden, list_imported_keys};
 use super::{RETRY_TIMEOUT, SourceArguments, describe_scope, select_collections};
 use crate::connection::ConnectionArguments;
 use crate::output::print_line;
@@ -25,6 +26,9 @@ pub struct Arguments {
     /// Promote without the source, and print from when its writes may be missing.
     #[arg(long)]
     accept_data_loss: bool,
+    /// Let the imported API keys work, although the source may have revoked some in its last seconds.
+    #[arg(long, conflicts_with = "from")]
+    confirm_keys: bool,
     /// How long the source may refuse writes. If the follower needs longer, the source becomes a primary again.
     #[arg(long, value_name = "SECONDS", default_value_t = 30, conflicts_with = "accept_data_loss")]
     timeout: u32,
@@ -45,22 +49,67 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         ensure!(!names.is_empty(), "no collection has a follower; name the collections to promote");
     }
     if arguments.accept_data_loss {
-        return force_promotions(&target, &names, tenant).await;
+        let result = force_promotions(&target, &names, tenant).await;
+        return result.and(finish_imported_keys(&target, arguments.confirm_keys).await);
     }
     let source = arguments.source.create_client(RETRY_TIMEOUT)?;
-    if tenant.is_none() {
-        copy_aliases(&source, &target, &names).await.context("cannot copy the aliases")?;
-    }
     let collections = names
         .iter()
         .map(|name| (name.as_str(), RemoteCollection::new(&source, name), RemoteCollection::new(&target, name)));
     let (runtime, timeout) =
         (&raftsearch_runtime::system::create_runtime(), Duration::from_secs(arguments.timeout.into()));
-    Promotion { runtime, collections: &Vec::from_iter(collections), tenant, timeout }.run().await?;
+    let has_promoted = Promotion { runtime, collections: &Vec::from_iter(collections), tenant, timeout }.run().await?;
     for name in &names {
         print_line(format_args!(
             "{} is a primary with all writes of its source, which is a standby.",
             describe_scope(name, tenant)
+        ))?;
+    }
+    // After an earlier run, this cluster may have changed aliases and revoked keys.
+    if has_promoted {
+        let result = copy_final_metadata(&arguments, &source, &target, names).await;
+        result.context("cannot copy the aliases and API keys; `promote --accept-data-loss --confirm-keys` accepts the follower's copies")?;
+    }
+    Ok(())
+}
+
+/// Copies the aliases of the collections `names`, and the API keys that reach nothing else than what has been promoted.
+async fn copy_final_metadata(
+    arguments: &Arguments,
+    source: &Client,
+    target: &Client,
+    mut names: Vec<String>,
+) -> Result<()> {
+    let mut selection = KeyExportRequestJson { tenant: arguments.tenant.clone(), ..Default::default() };
+    if selection.tenant.is_none() {
+        let aliases = ignore_forbidden(copy_aliases(source, target, &names).await)?;
+        names.extend(aliases.into_iter().flatten());
+        selection.collections = (!arguments.collections.is_empty()).then_some(names);
+    }
+    match ignore_forbidden(copy_keys(source, target, selection, true).await)? {
+        None => print_line("No alias or API key was copied, which needs `admin` on both clusters.")?,
+        Some(ids) if !ids.is_empty() => {
+            print_line(format_args!("The API keys {ids:?} cannot be copied; create new ones."))?
+        }
+        Some(_) => {}
+    }
+    Ok(())
+}
+
+/// Confirms the imported API keys, or says that they do not work.
+async fn finish_imported_keys(target: &Client, confirms: bool) -> Result<()> {
+    let result = list_imported_keys(target).await;
+    let ids = if confirms { result? } else { ignore_forbidden(result)?.unwrap_or_default() };
+    let count = ids.len();
+    if confirms {
+        target
+            .import_keys(KeyImportJson { confirm: ids, ..Default::default() })
+            .await
+            .context("cannot confirm the API keys")?;
+        print_line(format_args!("{count} imported API keys are confirmed. Repeat the source's last revocations."))?;
+    } else if count > 0 {
+        print_line(format_args!(
+            "{count} imported API keys are refused until they are confirmed, as --confirm-keys does."
         ))?;
     }
     Ok(())

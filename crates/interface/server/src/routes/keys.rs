@@ -1,7 +1,9 @@
 //! Routes of API keys.
 
 use raftsearch_model::Error;
-use raftsearch_model::json::{self, KeyJson, KeyListJson, KeyRequestJson, SuccessJson};
+use raftsearch_model::json::{
+    self, KeyExportJson, KeyExportRequestJson, KeyImportJson, KeyJson, KeyListJson, KeyRequestJson, SuccessJson,
+};
 use raftsearch_node::RequestScope;
 
 use super::access::ClusterAdmin;
@@ -12,14 +14,13 @@ use crate::body::RequestBody;
 use crate::config::Security;
 use crate::extract::{PathParameters, check_empty_body};
 use crate::response::{ApiResult, JsonBody};
+use crate::state::ServerState;
 
 /// Creates an API key. Only this response has its secret.
 #[utoipa::path(post, path = "/v1/keys", tag = "keys", request_body = KeyRequestJson,
     responses((status = 200, description = "The key works on every node.", body = KeyJson)))]
 pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, caller: Caller, mut body: RequestBody) -> ApiResult {
-    if !matches!(state.config.security, Security::Credentials { .. }) {
-        return Err(Error::invalid_request("the node runs without --credentials, so no key would be checked").into());
-    }
+    check_credentials(&state)?;
     let (key, secret) = generate_key(body.parse(&state.bodies, json::decode_grant).await?)?;
     // A retry could not return the first attempt's secret, so the request takes no idempotency key.
     let scope = RequestScope { request_id: None, api_key_id: caller.get_key_id().map(str::to_owned) };
@@ -35,8 +36,13 @@ pub(super) async fn create_key(ClusterAdmin(state): ClusterAdmin, caller: Caller
 #[utoipa::path(get, path = "/v1/keys", tag = "keys",
     responses((status = 200, description = "The keys.", body = KeyListJson)))]
 pub(super) async fn list_keys(ClusterAdmin(state): ClusterAdmin) -> ApiResult {
-    let keys =
-        state.node.list_keys().await?.into_iter().map(|(key, causes)| KeyJson::new(&key, None, causes)).collect();
+    let keys = state.node.list_keys().await?.into_iter();
+    let keys = keys
+        .map(|(key, causes)| KeyJson {
+            is_copied: state.node.is_key_copied(&key.id),
+            ..KeyJson::new(&key, None, causes)
+        })
+        .collect();
     Ok(JsonBody::encode(KeyListJson { keys }))
 }
 
@@ -66,4 +72,30 @@ pub(super) async fn revoke_key(
     check_empty_body(&body)?;
     node.revoke_key(&id).await?;
     Ok(JsonBody::encode_success())
+}
+
+/// Returns a page of API keys with the hashes of their secrets, for another cluster to import. They count as copied from now on.
+#[utoipa::path(post, path = "/v1/export_keys", tag = "keys", request_body = KeyExportRequestJson,
+    responses((status = 200, description = "The page.", body = KeyExportJson)))]
+pub(super) async fn export_keys(ClusterAdmin(state): ClusterAdmin, caller: Caller, mut body: RequestBody) -> ApiResult {
+    let request = body.parse(&state.bodies, |bytes| json::decode(bytes)).await?;
+    let page = state.node.export_keys(&request).await?;
+    caller.confirm_key(&state).await?;
+    Ok(JsonBody::encode(page))
+}
+
+/// Stores exported API keys, which get a 403 until they are confirmed.
+#[utoipa::path(post, path = "/v1/import_keys", tag = "keys", params(IdempotencyHeader), request_body = KeyImportJson,
+    responses((status = 200, description = "The keys are stored, and the confirmed ones work on every node.", body = SuccessJson)))]
+pub(super) async fn import_keys(ClusterAdmin(state): ClusterAdmin, Mutation { node, mut body }: Mutation) -> ApiResult {
+    check_credentials(&state)?;
+    node.import_keys(body.parse(&state.bodies, |bytes| json::decode(bytes)).await?).await?;
+    Ok(JsonBody::encode_success())
+}
+
+fn check_credentials(state: &ServerState) -> Result<(), Error> {
+    match state.config.security {
+        Security::Credentials { .. } => Ok(()),
+        _ => Err(Error::invalid_request("the node runs without --credentials, so no key would be checked")),
+    }
 }

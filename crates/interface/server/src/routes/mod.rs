@@ -69,6 +69,8 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(keys::create_key, keys::list_keys))
         .routes(routes!(keys::revoke_key))
         .routes(routes!(keys::confirm_key))
+        .routes(routes!(keys::export_keys))
+        .routes(routes!(keys::import_keys))
         .routes(routes!(cluster::force_recovery))
         .routes(routes!(collections::list_collections))
         .routes(routes!(collections::create_collection, collections::get_collection, collections::drop_collection))

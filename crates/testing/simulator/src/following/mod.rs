@@ -158,8 +158,8 @@ impl Replication<'_> {
         let is_followed = self.tenant.is_none_or(|followed| followed == tenant);
         while !self.are_writers_stopped.get() {
             // Low ids change often, and high ones rarely enough for a lost change to last.
-            let (number, id_limit) =
-                (self.cluster.get_generator().random::<u32>(), choose(&mut self.cluster.get_generator(), &[2, 12]));
+            let number = self.cluster.get_generator().random::<u32>();
+            let id_limit = choose(&mut self.cluster.get_generator(), &[2, 12]);
             let key = DocumentKey::new(tenant, (number % id_limit).to_string());
             let content = self
                 .cluster
@@ -242,7 +242,7 @@ impl Replication<'_> {
         };
         let first_results =
             futures::join!(promote(self.cluster.sample_millis(0..=200)), promote(self.cluster.sample_millis(0..=1000)));
-        let result = promote(PROGRESS_TIMEOUT).await;
+        let result = promote(PROGRESS_TIMEOUT).await.map(drop);
         result.map_err(|error| format!("the promotion failed after {first_results:?}: {error:#}"))
     }
 
