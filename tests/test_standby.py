@@ -83,7 +83,8 @@ def restart_from_copy(cluster, copy):
 def test_standby_survives_a_paused_follower_and_the_loss_of_its_source(checkpoint):
     with Cluster(use_tls=True) as source, Cluster(use_tls=True) as standby:
         source.create_collection(shards=3, multi_tenant=True, field_weights={"notes": 0})
-        ticket = {"id": "../7", "tenant": "acme", "chunks": [{"id": "c", "text": "comment", "vector": [0.1, 2]}]}
+        chunks = [{"id": "c", "text": "comment", "vector": [0.1, 2]}]
+        ticket = {"id": "../7", "tenant": "acme", "external_version": 5, "chunks": chunks}
         source.send_checked(1, "POST", f"{COLLECTION}/bulk?allow_dot_segments=true", ticket)
         source.write_bulk(COLLECTION, generate_lines("acme") + generate_lines("leaver", ERASED_TEXT))
         source.send_checked(1, "PUT", "/v1/aliases/current", {"collection": "tickets"})

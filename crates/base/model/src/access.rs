@@ -143,6 +143,8 @@ pub enum UnconfirmedCause {
     ForcedRecovery,
     /// The key may be from cluster version 1, at which its filter matched other documents.
     AmbiguousFilter,
+    /// The key is from before cluster version 6, and has a hidden field such as `text.*`, which hides nothing.
+    InexactHiddenField,
     /// The key is a copy from another cluster, which may have revoked it since.
     Imported,
 }
@@ -153,6 +155,7 @@ impl fmt::Display for UnconfirmedCause {
             Self::ForcedRecovery => "a forced recovery of the metadata may have lost its revocation",
             Self::Imported => "it was imported from another cluster, which may have revoked it",
             Self::AmbiguousFilter => "an upgrade from cluster version 1 may have widened its `filter`",
+            Self::InexactHiddenField => "its `hidden_fields` have a name such as `text.*`, which hides nothing",
         })
     }
 }

@@ -150,6 +150,9 @@ impl Coordinator {
         if routes.generation.is_closed {
             return Err(routes.create_dropped_error());
         }
+        if operations.iter().any(|operation| operation.change.allows_equal_version()) {
+            self.get_cluster_version().check_feature(raftsearch_model::FormatVersion::V6, "`allow_equal_version`")?;
+        }
         let refusal = operations.first().and_then(|operation| routes.check_role(Some(&operation.key.tenant)).err());
         if let (Some(refusal), None) = (&refusal, &identity) {
             return Err(refusal.clone());
