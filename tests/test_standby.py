@@ -101,7 +101,7 @@ def test_standby_survives_a_paused_follower_and_the_loss_of_its_source(checkpoin
             read_success(None, source, "reindex", "tickets", "--shards=2", "--vector-type=f16")
             source.send_checked(1, "DELETE", f"{COLLECTION}/tenants/leaver")
             source.send_checked(1, "POST", f"{COLLECTION}/purge", timeout=90)
-            rules = {"rules": [{"terms": ["refund", "repayment"]}]}
+            rules = {"rules": [{"terms": ["refund", "repayment"], "also_finds": []}]}
             source.send_checked(1, "PUT", f"{COLLECTION}/synonyms?tenant=acme", rules)
             source.send_checked(1, "PATCH", COLLECTION, {"field_weights": {"private": 0}})
             source.send_checked(1, "DELETE", f"/v1/keys/{revoked_key['id']}")

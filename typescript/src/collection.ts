@@ -162,7 +162,9 @@ export class Collection {
   async readShardChanges(request: Input<Schemas["ShardChangesRequest"]>): Promise<Schemas["ShardPage"][]> {
     const body = { ...convertFields("request", request), ...this.#selectEncoding() };
     const timeoutMs = request.timeout_ms ?? CHANGES_TIMEOUT_MS;
-    return (await this.#readDocuments<Schemas["ShardPageList"]>(this.#createRequest("POST", "shard_changes", timeoutMs, body))).shards;
+    return (
+      await this.#readDocuments<Schemas["ShardPageList"]>(this.#createRequest("POST", "shard_changes", timeoutMs, body))
+    ).shards;
   }
 
   /** Deletes the documents that match the filter and have the text. After a retry, the count is that of the last attempt. */
