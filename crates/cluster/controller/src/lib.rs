@@ -20,7 +20,7 @@ use raftsearch_context::MemberContext;
 use raftsearch_replica::Service;
 use tokio::sync::Notify;
 
-pub use self::restore_fences::{commit_restore_fence, fence_generations};
+pub use self::restore_fences::commit_restore_fence;
 pub use self::role_fences::commit_role_fence;
 
 /// Runs the tasks of the metadata leader, and this node's part of each reindex and split.
