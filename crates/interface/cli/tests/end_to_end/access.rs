@@ -262,7 +262,9 @@ fn backup_key_takes_a_whole_backup_and_changes_nothing() {
     for (method, path) in cluster.list_routes("acme") {
         let is_allowed = method == Method::GET
             && (["/v1/collections", "/v1/aliases", "/v1/restores", TICKETS].contains(&path.as_str())
+                || path.ends_with("/role")
                 || path.ends_with("/export"))
+            || path.ends_with("/shard_changes")
             || path.ends_with("/export_deleted_versions")
             || path.ends_with("/resolve_tokens");
         assert_eq!(cluster.send(&key, method, &path, "{}").status != 403, is_allowed, "{path}");
