@@ -10,7 +10,8 @@ use raftsearch_vector::{SourceCorruption, VectorHit, VectorSearch, VectorSpace};
 use super::candidate_rows::CandidateRows;
 use super::indexed_rows::IndexedRows;
 use super::nearest_chunks::merge_chunk_hits;
-use super::scope::{Scope, TenantRows};
+use super::nearest_estimates::{exceeds_memory, rank_by_estimates};
+use super::scope::{Scope, Scopes, TenantRows};
 use super::ties::Ranking;
 use super::{Candidate, VectorQuery};
 use crate::bitmap::{create_mask, get_bit};
@@ -19,8 +20,8 @@ use crate::segment::vector_slots::SlotTable;
 /// The number of scopes between two dependent loads of one scope, which would otherwise be serial cache misses.
 const PREFETCH_DISTANCE: usize = 6;
 const MIN_BATCH_HITS: usize = 1024;
-/// The tag of a vector copy. Every other source has the index of its scope.
-const COPY_TAG: u32 = u32::MAX;
+/// The tag of the tenant's index. Every other source has the index of its scope.
+const INDEX_TAG: u32 = u32::MAX;
 
 /// Returns the best `query.limit` documents by descending score and ascending id.
 pub(super) fn rank_documents(
@@ -29,12 +30,15 @@ pub(super) fn rank_documents(
     query: &VectorQuery,
 ) -> Result<Ranking<Candidate>, Corruption> {
     let scopes = rows.scopes;
+    if !query.exact && exceeds_memory(scopes) {
+        return create_ranking(scopes, query, rank_by_estimates(rows, space, query)?);
+    }
     let remove_tag = |error: SourceCorruption| error.corruption;
-    let copy = scopes.tenant_index.and_then(|index| index.batch.copy.as_ref()).filter(|_| !query.exact);
-    let copied = copy.and_then(|_| IndexedRows::find(rows));
+    let vectors = scopes.tenant_index.and_then(|index| index.vectors.as_ref()).filter(|_| !query.exact);
+    let indexed = vectors.and_then(|_| IndexedRows::find(rows));
     let slot_error = Cell::new(None);
-    let find_origin = |tag: u32, slot: u32| match &copied {
-        Some(copied) if tag == COPY_TAG => copied.find_origin(slot - copied.tenant_index.rows.start),
+    let find_origin = |tag: u32, slot: u32| match &indexed {
+        Some(indexed) if tag == INDEX_TAG => indexed.find_origin(slot),
         _ => {
             let scope = &scopes.scopes[tag as usize];
             let row = read_slot_row(scope, slot).map_err(|error| slot_error.set(Some(error)));
@@ -50,9 +54,9 @@ pub(super) fn rank_documents(
         let (scope, row) = find_origin(tag, row);
         rows.contains(scope, row)
     };
-    let read_copied_vector = |row: u32| {
-        let (scope, row) = find_origin(COPY_TAG, row);
-        scope.snapshot.as_segment().expect("a copy has only rows of segments").read_stored_vector(row)
+    let read_indexed_vector = |row: u32| {
+        let (scope, row) = find_origin(INDEX_TAG, row);
+        scope.snapshot.as_segment().expect("an index has only rows of segments").read_stored_vector(row)
     };
     let test_rows = |batch: &[(u32, u32)]| rows.test_rows(batch.iter().map(|&(tag, row)| find_origin(tag, row)));
     let mut search = VectorSearch::new(space, &query.vector, query.limit, query.exact);
@@ -61,9 +65,9 @@ pub(super) fn rank_documents(
         search.set_row_filter(&matches_filter);
         search.set_batch_filter(&test_rows);
     }
-    if let Some((IndexedRows { tenant_index, other_scopes, mask, lanes, .. }, copy)) = copied.as_ref().zip(copy) {
+    if let Some((IndexedRows { other_scopes, mask, lanes, .. }, vectors)) = indexed.as_ref().zip(vectors) {
         search
-            .add_copy(COPY_TAG, copy, tenant_index.rows.clone(), mask.as_deref(), lanes, &read_copied_vector)
+            .add_tenant_vectors(INDEX_TAG, vectors, mask.as_deref(), lanes, &read_indexed_vector)
             .and_then(|()| add_scopes(&mut search, rows, &slot_masks, |index| other_scopes.get(index).copied()))
     } else {
         add_scopes(&mut search, rows, &slot_masks, |index| scopes.scopes.get(index))
@@ -78,7 +82,15 @@ pub(super) fn rank_documents(
     if scopes.scopes.iter().any(|scope| scope.snapshot.chunk_slot_count > 0) {
         hits = merge_chunk_hits(rows, space, query, hits)?;
     }
+    create_ranking(scopes, query, hits)
+}
 
+/// The source of each of the sorted `hits` is the index of its scope.
+fn create_ranking(
+    scopes: &Scopes<'_>,
+    query: &VectorQuery,
+    hits: Vec<VectorHit>,
+) -> Result<Ranking<Candidate>, Corruption> {
     let get_origin = |hit: &VectorHit| (&scopes.scopes[hit.source as usize], hit.row);
     let prefetched_hits = hits.iter().take(query.limit).map(get_origin);
     load_in_batches(|| prefetched_hits.clone().for_each(|(scope, row)| _ = scope.snapshot.read_id_and_length(row)));
@@ -111,7 +123,7 @@ fn find_sparse_slots<'a>(scope: &Scope<'a>) -> Option<&'a SlotTable> {
 
 /// Returns the row of `scope` whose own vector is in `slot`.
 #[inline]
-fn read_slot_row(scope: &Scope<'_>, slot: u32) -> Result<u32, Corruption> {
+pub(super) fn read_slot_row(scope: &Scope<'_>, slot: u32) -> Result<u32, Corruption> {
     find_sparse_slots(scope).map_or(Ok(slot), |table| table.read_row(slot, &scope.rows))
 }
 
@@ -128,7 +140,7 @@ fn create_slot_mask(
 }
 
 /// Adds the scopes that `get_scope` returns for consecutive indexes. `slot_masks` has a cell for each sparse scope's index.
-fn add_scopes<'a>(
+pub(super) fn add_scopes<'a>(
     search: &mut VectorSearch<'a>,
     rows: CandidateRows<'a>,
     slot_masks: &'a [OnceCell<Vec<u64>>],
@@ -158,9 +170,6 @@ fn add_scopes<'a>(
                     }
                     _ => mask,
                 };
-                if segment.vectors.avoids_byte_rows() {
-                    metrics::counter!("raftsearch_index_code_searches_total").increment(1);
-                }
                 search.add_segment(tag, &segment.vectors, slots, mask)?;
             }
             TenantRows::Memtable(memtable, _) => search.add_memtable(tag, &memtable.vectors, mask.unwrap_or(&[]))?,
