@@ -46,3 +46,40 @@ Seeds 5051 and 5081 refused a write after its promotion had returned, so each su
 Two limits remain. A forced recovery of a shard can lose its fence, which matters only if a node also still lacks the change. And a node that has missed a demotion serves reads: fencing those would put the metadata on the read path.
 
 The paper also has purges raise the fence. Only the trash needs that: a follower's delayed request is either a repetition, whose operations the leader removes, or that of a replaced follower.
+
+## One cursor for each shard
+
+`shard_changes` shares the replica's read, the history check and the deleted versions with the [change feed](change-feed.md). It adds one peer message, for three things that only a replica can do: omit the deletion of a document
+that exists again, hash documents, and read several keys from one view.
+
+- **A comparison needs no knowledge of layouts.** A page has an opaque `range`, which any collection can test its own documents against. The paper had the follower compute the overlapping shards itself.
+- **The server moves an expired cursor.** The page of a `deletions` expiry has the cursor that skips them, so cursors stay opaque.
+- **Deleted versions follow only a page that reaches the end.** An earlier one could precede its deletion.
+- **Shards that are behind share 8 MiB.** With 256 of them, a share is smaller than a large document, so a shard without progress is read again by itself.
+
+## The follower
+
+Eight tasks divide the source's shards by id. The paper had one task for each shard, which is 512 requests and checkpoint writes in each round. The price is that a standby's shard without a majority stalls an eighth of the source's shards, or all of them
+if the layouts differ. Every unusual event ends the **session**: all tasks are dropped, and the next session takes a new id, whose fence ends their requests. So a reindex, a rollback and a crash share one path.
+
+| Further hole | Correction |
+|---|---|
+| The source loses writes between the last check of the old cursors and the start of new ones, after a reindex | The old cursors are checked again after the new ones exist |
+| The follower dies between storing its new id in the standby and in its checkpoint | The checkpoint comes first, and keeps earlier ids, which also covers a standby that is rolled back |
+| An operator demotes the standby to stop the follower, which takes that as leave to compare | Only a process's first session may begin a copy |
+| A later write has the index of one that the standby has lost, and replaces its token | One token is kept for each leadership |
+| The source is dropped and created again, and its empty synonyms, aliases or keys are copied | Synonyms are written only after a check of the history. Aliases and keys need progress since their last round |
+| A purge returns just before a planned promotion | The follower repeats it after the promotion, before it exits |
+| A key is revoked after a fail-over, and works again after the fail-back, where it is no imported key | An export marks keys as an import does, and a follower revokes every marked key that its source lacks |
+| `promote --from` names the wrong cluster, or is repeated days later | Keys and aliases are copied only by the run that has seen the follower pass its demotion |
+
+## The trash, which is not built
+
+These holes of its paper design are open, and the first three would let erased text survive.
+
+- The link between a collection and its trash is in no backup and no standby. A purge of the restored or promoted collection would not empty the trash.
+- Switching the trash off, or dropping its collection, leaves deleted text that no purge finds.
+- A tenant's move leaves its trash behind.
+- A document that changes between its copy and its deletion stays in the trash while it is live. After a later deletion by id, `undelete` brings it back.
+- The trash is an ordinary collection, so every key without `collections` can read and forge it. Naming an existing collection as the trash would overwrite and expire its documents.
+- `_deleted_at` and `_deleted_by` can push metadata over its limit, or replace a document's own keys.

@@ -147,6 +147,7 @@ fn select_lane(request: &Request) -> Lane {
         Request::Export(_)
         | Request::TextScan(_)
         | Request::Changes(_)
+        | Request::Page { .. }
         | Request::ChangesWithHistory(..)
         | Request::DeletedVersions { .. } => Lane::Bulk,
         _ => Lane::Request,
