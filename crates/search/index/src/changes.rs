@@ -189,6 +189,19 @@ impl Changes {
         indexes.map(|index| self.deletions.get(index).row.load(Relaxed))
     }
 
+    /// Calls `visit(row)` for the deletions in `partition` at `indexes`, from the last to the first.
+    #[inline]
+    pub fn visit_deletions(&self, partition: u32, indexes: Range<u32>, mut visit: impl FnMut(u32)) {
+        let mut link = self.partitions[partition as usize].link.load(Acquire);
+        while link > indexes.start {
+            let deletion = self.deletions.get(link - 1);
+            if link <= indexes.end {
+                visit(deletion.row.load(Relaxed));
+            }
+            link = deletion.previous.link.load(Acquire);
+        }
+    }
+
     /// Returns the patches at `indexes`.
     pub fn iterate_patches(&self, indexes: Range<u32>) -> impl Iterator<Item = &Patch> {
         indexes.map(|index| self.patches.get_value(index))

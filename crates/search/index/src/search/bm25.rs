@@ -96,6 +96,12 @@ impl Bm25 {
         self.divisor * self.compute_divided_norm(length)
     }
 
+    /// Returns the norm of an empty document, and what each token adds to it.
+    #[inline]
+    pub(crate) fn get_norm_coefficients(&self) -> (f32, f32) {
+        (self.compute_norm(0.0) as f32, (self.divisor * K1 * B / self.average_length) as f32)
+    }
+
     #[inline]
     fn compute_divided_norm(&self, length: f64) -> f64 {
         K1 * (1.0 - B + B * length / self.average_length)

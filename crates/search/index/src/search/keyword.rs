@@ -67,8 +67,8 @@ struct Ranker<'a, 'p, 'b> {
     ranking: Ranking<KeywordCandidate>,
 }
 
-/// Returns the best `limit` of the `rows` that are in `lists`, by descending score and ascending id. `patterns` are
-/// those that the lists stand for, unless they are plain terms. The scores include `boosts`.
+/// Returns the best `limit` of `ranking` and of the `rows` that are in `lists`, by descending score and ascending id.
+/// `patterns` are those that the lists stand for, unless they are plain terms. The scores include `boosts`.
 #[inline(always)]
 pub(super) fn rank_documents(
     rows: CandidateRows<'_>,
@@ -77,9 +77,10 @@ pub(super) fn rank_documents(
     bm25: &Bm25,
     boosts: Option<&RowBoosts<'_>>,
     limit: usize,
+    ranking: Ranking<KeywordCandidate>,
 ) -> Result<Ranking<KeywordCandidate>, Corruption> {
     if limit == 0 || lists.units.is_empty() {
-        return Ok(Ranking::new(Vec::new()));
+        return Ok(ranking);
     }
     let term_count = lists.term_hashes.len();
     let idfs: SmallVec<[f32; 8]> = (0..term_count).map(|term| bm25.get_idf(term) as f32).collect();
@@ -96,11 +97,14 @@ pub(super) fn rank_documents(
         idfs,
         limit,
         pending_rows: Vec::with_capacity(512),
-        ranking: Ranking::new(Vec::new()),
+        ranking,
     };
     let max_pending_rows =
         MAX_PENDING_ROWS.max(ranker.get_weighted_batch_length()).saturating_add(limit.saturating_mul(4));
-    ranker.seed_threshold()?;
+    match ranker.ranking.hits.get(limit - 1) {
+        Some(last) => ranker.threshold.raise_to(last.candidate.score as f32),
+        None => ranker.seed_threshold()?,
+    }
     let mut scanner = SCANNER.take().unwrap_or_else(bytemuck::zeroed_box);
     let scored_lists = ranker.sort_lists();
     let mut prefetcher = UnitPrefetcher::new(&lists.units);
@@ -373,12 +377,10 @@ impl<'a> Ranker<'a, '_, '_> {
             let term_frequencies = SmallVec::from_slice(&frequencies[index * term_count..][..term_count]);
             self.ranking.hits.push(KeywordCandidate { candidate, length, term_frequencies });
         }
-        let compare = |left: &KeywordCandidate, right: &KeywordCandidate| left.candidate.compare_rank(&right.candidate);
         if earlier_count == 0 {
-            let ties = self.ranking.hits.chunk_by_mut(|left, right| left.candidate.score == right.candidate.score);
-            ties.for_each(|ties| ties.sort_unstable_by(compare));
+            self.ranking.sort_ties();
         } else {
-            self.ranking.hits.sort_by(compare);
+            self.ranking.hits.sort_by(|left, right| left.candidate.compare_rank(&right.candidate));
         }
         self.ranking.truncate(self.limit);
         if let Some(last) = self.ranking.hits.get(self.limit - 1) {

@@ -44,18 +44,28 @@ impl ChainCursor<'_> {
 
 impl<'a> TermLists<'a> {
     pub fn find(scopes: &'a Scopes<'a>, term_hashes: &'a [u64]) -> Result<Self, Corruption> {
-        if term_hashes.is_empty() {
+        Self::find_in(scopes, term_hashes, |_| true)
+    }
+
+    /// Finds the lists of the scopes that are `is_searched`.
+    pub fn find_in(
+        scopes: &'a Scopes<'a>,
+        term_hashes: &'a [u64],
+        is_searched: impl Fn(&Scope<'_>) -> bool,
+    ) -> Result<Self, Corruption> {
+        let searched_scopes = scopes.scopes.iter().filter(|scope| is_searched(scope));
+        if term_hashes.is_empty() || searched_scopes.clone().next().is_none() {
             let (units, lists, long_lists, copied_postings) = Default::default();
             return Ok(Self { units, lists, long_lists, copied_postings, tenant: scopes.tenant, term_hashes });
         }
         let (mut partitions, mut memtables) = (Vec::with_capacity(scopes.scopes.len()), Vec::new());
-        for scope in &scopes.scopes {
+        for scope in searched_scopes.clone() {
             match scope.tenant_rows {
                 TenantRows::Segment(segment, partition) => partitions.push((scope, segment, partition)),
                 TenantRows::Memtable(memtable, _) => memtables.push((scope, &memtable.postings)),
             }
         }
-        let chunk_count: usize = scopes.scopes.iter().map(|scope| scope.rows.len().div_ceil(CHUNK_ROWS as usize)).sum();
+        let chunk_count: usize = searched_scopes.map(|scope| scope.rows.len().div_ceil(CHUNK_ROWS as usize)).sum();
         let mut lists = Self {
             units: Vec::with_capacity(chunk_count),
             lists: Vec::with_capacity(chunk_count * term_hashes.len().min(8)),

@@ -6,6 +6,7 @@ mod candidate_rows;
 mod disk_reads;
 mod document_filter;
 mod extended;
+mod indexed_keywords;
 mod indexed_rows;
 mod keyword;
 mod language;
@@ -47,6 +48,7 @@ use crate::tenant_index::{TenantIndex, TenantTable};
 use crate::writer::check_vector;
 use crate::{IndexError, Result, View};
 use extended::Matches;
+use indexed_keywords::IndexedKeywords;
 use lists::TermLists;
 use options::OptionRanker;
 use rankings::Rankers;
@@ -138,6 +140,8 @@ impl<'a> SearchPlan<'a> {
             Some(text) => text.patterns.iter().map(|pattern| hash_term(&pattern.term)).collect(),
             None => query.keyword.iter().flat_map(|keyword| &keyword.terms).map(|term| hash_term(term)).collect(),
         };
+        let reader = indexed_keywords::open_reader(tenant_index, query)?;
+        reader.into_iter().for_each(|reader| reader.prefetch_terms(&term_hashes));
         let compile_filter = || match DocumentFilter::new(query.filter.as_ref()?, query.version) {
             DocumentFilter::Columns(filter) => Some(filter),
             _ => None,
@@ -145,7 +149,13 @@ impl<'a> SearchPlan<'a> {
         let scans_vectors = tenant_index.is_none() && query.vector.as_ref().is_some_and(|query| !query.exact);
         disk_reads::load_scanned_blocks(&scopes, &term_hashes, compile_filter, scans_vectors);
         scopes.select_rows(query, first_view_shards)?;
-        let mut lists = TermLists::find(&scopes, &term_hashes)?;
+        let references = reader.map(|reader| (reader, reader.find_references(&term_hashes)));
+        let mut lists = TermLists::find_in(&scopes, &term_hashes, |scope| reader.is_none() || scope.part.is_none())?;
+        let indexed =
+            references.and_then(|(reader, references)| IndexedKeywords::find(&scopes, query, reader, &references));
+        if reader.is_some() && indexed.is_none() {
+            lists = TermLists::find(&scopes, &term_hashes)?;
+        }
         let matches = match (extension, extended_views.first()) {
             (Some(extension), Some(view)) => Some(Matches::find(&scopes, query, extension, view.analyzer, &mut lists)?),
             _ => None,
@@ -154,7 +164,7 @@ impl<'a> SearchPlan<'a> {
         if should_stop(0) {
             return Ok(Candidates::default());
         }
-        Rankers { query, scopes: &scopes, lists: &lists, matches: matches.as_ref(), options }
+        Rankers { query, scopes: &scopes, lists: &lists, indexed, matches: matches.as_ref(), options }
             .compute_candidates(space, join)
     }
 }

@@ -4,6 +4,7 @@ use raftsearch_vector::VectorSpace;
 
 use super::candidate_rows::CandidateRows;
 use super::extended::Matches;
+use super::indexed_keywords::IndexedKeywords;
 use super::lists::TermLists;
 use super::options::OptionRanker;
 use super::scope::Scopes;
@@ -19,7 +20,9 @@ use crate::length_sum::LengthSum;
 pub(super) struct Rankers<'a, 'm> {
     pub query: &'a Query,
     pub scopes: &'a Scopes<'a>,
+    /// Those of the scopes that `indexed` lacks.
     pub lists: &'m TermLists<'a>,
+    pub indexed: Option<IndexedKeywords<'a>>,
     /// Present if the query has an extension.
     pub matches: Option<&'m Matches<'a>>,
     pub options: Option<OptionRanker<'a>>,
@@ -79,20 +82,22 @@ impl Rankers<'_, '_> {
     fn compute_statistics(&self) -> Statistics {
         let visible_lengths = self.matches.and_then(|matches| matches.patterns.as_ref()?.get_visible_length());
         let LengthSum { token_count, empty_row_count } = visible_lengths.unwrap_or(self.scopes.lengths);
-        Statistics {
-            document_count: self.scopes.document_count.saturating_sub(empty_row_count),
-            total_length: token_count,
-            document_frequencies: self.lists.count_documents(self.scopes),
-        }
+        let mut document_frequencies = self.lists.count_documents(self.scopes);
+        let indexed_frequencies = self.indexed.iter().flat_map(|indexed| &indexed.document_frequencies);
+        document_frequencies.iter_mut().zip(indexed_frequencies).for_each(|(sum, frequency)| *sum += frequency);
+        let document_count = self.scopes.document_count.saturating_sub(empty_row_count);
+        Statistics { document_count, total_length: token_count, document_frequencies }
     }
 
     fn rank_by_keyword(&self, rows: CandidateRows<'_>, bm25: &Bm25, limit: usize) -> Result<Ranking<KeywordCandidate>> {
         let patterns = self.matches.and_then(Matches::get_patterns);
         let boosts = self.options.as_ref().and_then(|options| options.boosts.as_ref());
         let rank = |rows: CandidateRows<'_>, limit| {
+            let indexed_hits = self.indexed.as_ref().map(|indexed| indexed.rank_documents(rows, bm25, limit));
+            let indexed_hits = indexed_hits.transpose()?.unwrap_or_else(|| Ranking::new(Vec::new()));
             let mut hits = INSTRUCTION_SET.vectorize(
                 #[inline(always)]
-                || keyword::rank_documents(rows, self.lists, patterns, bm25, boosts, limit),
+                || keyword::rank_documents(rows, self.lists, patterns, bm25, boosts, limit, indexed_hits),
             )?;
             if let Some((matches, masks)) = self.matches.zip(rows.exact_masks) {
                 matches.append_unscored_rows(masks, &mut hits, self.lists.term_hashes.len(), limit)?;

@@ -32,6 +32,12 @@ impl<T: AsRef<Candidate>> Ranking<T> {
         Self { hits, tied_rows: Vec::new(), tied_score: f64::NAN }
     }
 
+    /// Sorts the hits, which are in the order of their scores already.
+    pub fn sort_ties(&mut self) {
+        let ties = self.hits.chunk_by_mut(|left, right| left.as_ref().score == right.as_ref().score);
+        ties.for_each(|ties| ties.sort_unstable_by(|left, right| left.as_ref().id.cmp(&right.as_ref().id)));
+    }
+
     /// Keeps the first `limit` of the sorted hits, and updates the tied rows.
     pub fn truncate(&mut self, limit: usize) {
         if let Some(last) = self.hits.get(limit.wrapping_sub(1)) {

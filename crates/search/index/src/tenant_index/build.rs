@@ -146,14 +146,16 @@ impl Plan {
         let keyword_bytes: u64 = keyword_indexes.iter().flatten().map(KeywordIndex::get_byte_count).sum();
         memory.resize(copy.as_ref().map_or(0, QuantizedCopy::get_byte_count) as u64 + keyword_bytes + entry_bytes);
         let (batch, mut end_row) = (Arc::new(Batch { copy, segments: self.segments.clone(), _memory: memory }), 0);
-        let create_entry = |(tenant, keyword): (PlannedTenant, _)| {
+        let create_entry = |(tenant, keyword): (PlannedTenant, Option<KeywordIndex>)| {
             let (rows, parts) = (end_row..end_row + tenant.row_count, Arc::<[Part]>::from(&*tenant.parts));
             end_row = rows.end;
             let list_lanes =
                 || batch.copy.as_ref().map_or(Ok(Default::default()), |it| it.list_row_lanes(rows.clone()));
             let row_lanes = tenant.stores_masks().then(list_lanes).transpose()?;
             let budget = &input.runtime.memory;
-            let masks = row_lanes.map(|lanes| Box::new(MaskStore::new(parts.clone(), lanes, budget.clone())));
+            let get_ranks = || keyword.as_ref().map(KeywordIndex::get_row_ranks).unwrap_or_default();
+            let masks =
+                row_lanes.map(|lanes| Box::new(MaskStore::new(parts.clone(), lanes, get_ranks(), budget.clone())));
             let index = TenantIndex { row_count: tenant.row_count, keyword, batch: batch.clone(), rows, parts, masks };
             Ok((tenant.hash, Arc::new(index)))
         };

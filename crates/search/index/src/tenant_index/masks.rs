@@ -14,6 +14,7 @@ use raftsearch_runtime::{MemoryBudget, MemoryUse, Reservation, should_stop};
 use raftsearch_vector::RowLanes;
 
 use super::Part;
+use super::keyword::RowRanks;
 use crate::bitmap::{clear_trailing_bits, iterate_bits};
 use crate::source::Snapshot;
 
@@ -53,6 +54,8 @@ pub(crate) struct StoredMask {
     pub column_words: Vec<u64>,
     /// With a filter, a superset of `words` in the order of the index's lists. See [`RowLanes`].
     pub lanes: Vec<u32>,
+    /// With a filter, a superset of `words` in the order of the keyword index, if there is one.
+    pub ranked_words: Vec<u64>,
     _memory: Reservation,
 }
 
@@ -66,14 +69,15 @@ struct FilterEntry {
 pub(crate) struct MaskStore {
     parts: Arc<[Part]>,
     row_lanes: RowLanes,
+    row_ranks: RowRanks,
     budget: MemoryBudget,
     live_masks: Mutex<Vec<Arc<StoredMask>>>,
     filters: Mutex<Vec<FilterEntry>>,
 }
 
 impl MaskStore {
-    pub fn new(parts: Arc<[Part]>, row_lanes: RowLanes, budget: MemoryBudget) -> Self {
-        Self { parts, row_lanes, budget, live_masks: Mutex::default(), filters: Mutex::default() }
+    pub fn new(parts: Arc<[Part]>, row_lanes: RowLanes, row_ranks: RowRanks, budget: MemoryBudget) -> Self {
+        Self { parts, row_lanes, row_ranks, budget, live_masks: Mutex::default(), filters: Mutex::default() }
     }
 
     /// Returns the live mask, if it is available. `snapshots` has the searched snapshot of each part, and the words of
@@ -140,13 +144,15 @@ impl MaskStore {
     fn create_mask(&self, source: Option<&StoredMask>, has_filter: bool) -> Option<StoredMask> {
         let word_count = self.parts.last()?.get_word_range().end;
         let [column_count, block_count] = if has_filter { [word_count, self.row_lanes.block_count] } else { [0; 2] };
-        let byte_count = (word_count + column_count) * size_of::<u64>() + block_count * size_of::<u32>();
+        let ranked_count = if has_filter { self.row_ranks.word_count } else { 0 };
+        let byte_count = (word_count + column_count + ranked_count) * size_of::<u64>() + block_count * size_of::<u32>();
         Some(StoredMask {
             _memory: self.budget.try_reserve(MemoryUse::TenantIndexes, byte_count as u64).ok()?,
             versions: source.map_or_else(|| vec![None; self.parts.len()], |source| source.versions.clone()),
             words: source.map_or_else(|| vec![0; word_count], |source| source.words.clone()),
             column_words: source.map_or_else(|| vec![0; column_count], |source| source.column_words.clone()),
             lanes: source.map_or_else(|| vec![0; block_count], |source| source.lanes.clone()),
+            ranked_words: source.map_or_else(|| vec![0; ranked_count], |source| source.ranked_words.clone()),
         })
     }
 
@@ -202,5 +208,6 @@ impl MaskStore {
             *word &= patched | column;
         }
         iterate_bits(words).for_each(|bit| self.row_lanes.set_lane(part.offset + offset + bit, &mut mask.lanes));
+        self.row_ranks.set_bits(&mut mask.ranked_words, iterate_bits(words).map(|bit| part.offset + offset + bit));
     }
 }

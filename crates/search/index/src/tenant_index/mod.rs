@@ -70,7 +70,6 @@ impl Part {
 pub(crate) struct TenantIndex {
     /// The end of the offsets.
     pub row_count: u32,
-    #[expect(dead_code, reason = "the keyword ranking does not read it yet")]
     pub keyword: Option<KeywordIndex>,
     pub batch: Arc<Batch>,
     pub rows: Range<u32>,

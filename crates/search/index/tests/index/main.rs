@@ -8,6 +8,7 @@ mod disk_search;
 mod generator;
 mod histories;
 mod interruption;
+mod keyword_index;
 mod limits;
 mod memory;
 mod model;

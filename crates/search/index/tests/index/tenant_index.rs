@@ -14,7 +14,7 @@ use crate::generator::{Generator, TENANTS, create_key};
 use crate::model::Entry;
 use crate::replica::{Replica, apply_entry, create_settings};
 
-const SHARD_COUNT: u32 = 4;
+pub const SHARD_COUNT: u32 = 4;
 /// Above 128, a large tenant has only lists.
 const DIMENSIONS: usize = 130;
 /// The first tenant has lists in the copy but in no segment. The others have codes, and one is too small to be copied.
@@ -24,19 +24,24 @@ const COPIED_ROW_COUNT: u64 = 8590;
 type Views = Vec<(ShardId, Arc<View>)>;
 
 /// The shards of one collection on one host.
-struct Node {
+pub struct Node {
     host: Replica,
     shards: Vec<Index>,
-    combined: Arc<CombinedIndex>,
-    generator: Generator,
+    pub combined: Arc<CombinedIndex>,
+    pub generator: Generator,
     log_index: LogIndex,
     /// The mean of every component. The segments subtract a large one.
     mean: f32,
+    has_text: bool,
 }
 
 impl Node {
     /// Creates a node that has one segment in each shard, and no copy yet.
     fn new(seed: u64, metric: Metric, mean: f32, memory_bytes: u64) -> Self {
+        Self::create_with_text(seed, metric, mean, memory_bytes, false)
+    }
+
+    pub fn create_with_text(seed: u64, metric: Metric, mean: f32, memory_bytes: u64, has_text: bool) -> Self {
         let options = IndexOptions { max_memtable_rows: 256, min_indexed_segment_rows: 500, ..IndexOptions::default() };
         let settings =
             CollectionSettings { shards: SHARD_COUNT, dimensions: DIMENSIONS as u32, metric, ..create_settings() };
@@ -57,6 +62,7 @@ impl Node {
             host,
             log_index: 0,
             mean,
+            has_text,
         };
         for (tenant, size) in TENANTS.into_iter().zip(TENANT_SIZES) {
             for number in 0..size {
@@ -68,7 +74,7 @@ impl Node {
         node
     }
 
-    fn draw_vector(&mut self) -> Vec<f32> {
+    pub fn draw_vector(&mut self) -> Vec<f32> {
         (0..DIMENSIONS).map(|_| self.mean + self.generator.random.random_range(-1.0..1.0)).collect()
     }
 
@@ -80,7 +86,7 @@ impl Node {
 
     fn apply_operation(&mut self, key: DocumentKey, mut change: Change) {
         if let Change::Put(content) = &mut change {
-            content.text = None;
+            content.text.take_if(|_| !self.has_text);
             content.iterate_vectors_mut().for_each(|vector| *vector = self.draw_vector().into());
         }
         self.apply_entry(ShardMap::create_hashed(SHARD_COUNT).find_shard(&key), Entry::Write(vec![(key, change)]));
@@ -89,7 +95,7 @@ impl Node {
         }
     }
 
-    fn apply_writes(&mut self, count: usize) {
+    pub fn apply_writes(&mut self, count: usize) {
         for _ in 0..count {
             let (key, change) = self.generator.draw_operation();
             self.apply_operation(key, change);
@@ -97,7 +103,7 @@ impl Node {
     }
 
     /// Replaces all segments of `shard` by one.
-    fn rewrite_shard(&mut self, shard: ShardId) {
+    pub fn rewrite_shard(&mut self, shard: ShardId) {
         [Entry::Compact, Entry::Purge].into_iter().for_each(|entry| self.apply_entry(shard, entry));
         self.finish_builds();
     }
@@ -108,11 +114,11 @@ impl Node {
         }
     }
 
-    fn pin_views(&self) -> Views {
+    pub fn pin_views(&self) -> Views {
         (0..).zip(self.shards.iter().map(|index| index.get_reader().get_view())).collect()
     }
 
-    fn run_maintenance(&self, interval_count: usize) {
+    pub fn run_maintenance(&self, interval_count: usize) {
         for _ in 0..interval_count {
             self.combined.start_maintenance(|| self.pin_views());
             self.host.advance_time(Duration::from_secs(1));

@@ -231,6 +231,20 @@ impl InstructionSet {
         DEFAULT_SET.set(self).expect("no instruction set is in use yet");
     }
 
+    /// Returns whether this is AVX-512, with the extensions BW, DQ, VL, VBMI, VNNI and VPOPCNTDQ.
+    #[cfg(target_arch = "x86_64")]
+    #[inline]
+    pub fn has_avx512(self) -> bool {
+        self.0 == Level::Avx512
+    }
+
+    /// Returns whether this includes AVX2, BMI2 and POPCNT.
+    #[cfg(target_arch = "x86_64")]
+    #[inline]
+    pub fn has_avx2(self) -> bool {
+        self.0 != Level::Scalar
+    }
+
     /// Calls `function`, compiled for this instruction set as far as it is inlined.
     #[inline(always)]
     pub fn vectorize<T>(self, function: impl FnOnce() -> T) -> T {

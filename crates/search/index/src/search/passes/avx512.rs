@@ -6,12 +6,12 @@ use std::sync::LazyLock;
 
 use bytemuck::cast;
 
+use raftsearch_vector::InstructionSet;
+
 use super::{LANE_COUNT, ROW_COUNT, RowBuffers, Summands, TermScores};
 use crate::posting::{IMPACT_CODE_COUNT, LENGTH_CLASS_MINIMA, Posting, SATURATED_FREQUENCY};
 
-pub(super) static IS_SUPPORTED: LazyLock<bool> = LazyLock::new(|| {
-    is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vbmi") && is_x86_feature_detected!("popcnt")
-});
+pub(super) static IS_SUPPORTED: LazyLock<bool> = LazyLock::new(|| InstructionSet::detect().has_avx512());
 
 /// Moves each 3 bytes into one lane.
 const WIDENING_INDEXES: [u32; LANE_COUNT] = {

@@ -1,0 +1,64 @@
+//! Keyword searches through the tenants' indexes, compared with searches of the segments.
+
+use std::sync::Arc;
+
+use raftsearch_index::{Query, RankingOptions, SearchPlan, View};
+use raftsearch_model::{Metric, ShardId};
+use rand::Rng;
+
+use crate::tenant_index::{Node, SHARD_COUNT};
+
+fn draw_query(node: &mut Node) -> Query {
+    let (mut query, vector) = (node.generator.draw_query(), node.draw_vector());
+    query.vector.iter_mut().for_each(|query| query.vector = vector.clone());
+    query.vector.take_if(|query| query.limit > 50 || node.generator.random.random_bool(0.7));
+    if node.generator.random.random_bool(0.1) {
+        let (group_key, collapses_keyword_ranking) = (Some("priority".into()), node.generator.random.random());
+        query.options = Some(Box::new(RankingOptions { group_key, collapses_keyword_ranking, ..Default::default() }));
+    }
+    query
+}
+
+fn check_searches(node: &mut Node, views: &[(ShardId, Arc<View>)], search_count: usize) {
+    let (shards, views): (Vec<ShardId>, Vec<&View>) = views.iter().map(|(shard, view)| (*shard, &**view)).unzip();
+    for _ in 0..search_count {
+        let query = draw_query(node);
+        let expected = SearchPlan::new(&views, &query).unwrap().execute().unwrap();
+        let actual = node.combined.search_views(&shards, &views, &query, |_| true).unwrap().unwrap();
+        assert!(actual == expected, "{query:?}");
+    }
+}
+
+#[test]
+fn keyword_searches_equal_those_of_the_segments_in_views_of_any_age() {
+    let mut node = Node::create_with_text(6, Metric::Cosine, 0.0, 1 << 30, true);
+    let mut all_views = vec![node.pin_views()];
+    node.apply_writes(300);
+    node.run_maintenance(4);
+    assert!(node.combined.get_tenant_index_status().0 > 0);
+    for write_count in [0, 1, 2, 5, 400, 1, 30, 3, 1000, 2] {
+        node.apply_writes(write_count);
+        all_views.push(node.pin_views());
+        check_searches(&mut node, &all_views[all_views.len() - 1], 30);
+        // Each shard has a view of another age.
+        let draw_view = |shard: usize| all_views[node.generator.random.random_range(0..all_views.len())][shard].clone();
+        let views: Vec<_> = (0..SHARD_COUNT as usize).map(draw_view).collect();
+        check_searches(&mut node, &views, 20);
+    }
+}
+
+#[test]
+fn keyword_searches_equal_those_of_the_segments_without_some_parts() {
+    let mut node = Node::create_with_text(7, Metric::Cosine, 0.0, 1 << 30, true);
+    node.run_maintenance(4);
+    for shard in 0..SHARD_COUNT {
+        let older_views = node.pin_views();
+        node.apply_writes(300);
+        node.rewrite_shard(shard);
+        node.run_maintenance(shard as usize % 2 * 5);
+        let views = node.pin_views();
+        for views in [&views[..], &views[1..], &older_views, &views[..2], &views] {
+            check_searches(&mut node, views, 30);
+        }
+    }
+}
