@@ -114,7 +114,7 @@ fn write_tickets(replica: &mut Replica, topics: &[Vec<f32>], own_divisor: u32) {
 }
 
 /// Searches the tickets whose rank is below `rank_limit`, in a job that may read from the disk.
-fn search_tickets(replica: &Replica, vector: &VectorQuery, rank_limit: i64) -> Vec<Candidate> {
+fn search_tickets(replica: &Replica, vector: &VectorQuery, rank_limit: i128) -> Vec<Candidate> {
     let filter = Filter::Condition { key: "rank".into(), predicate: Predicate::Less(Scalar::Integer(rank_limit)) };
     let (tenant, vector) = (TENANTS[0].into(), Some(vector.clone()));
     let query = Query { tenant, vector, filter: (rank_limit < 1000).then_some(filter), ..Query::default() };
