@@ -83,7 +83,7 @@ impl<K: Kernels> Ranker<'_, K> {
         let create_key = |(&rank, bound): (&u32, &f32)| u64::from(!bound.to_bits()) << 32 | u64::from(rank);
         let mut keys: Vec<_> = candidates.ranks.iter().zip(&candidates.bounds).map(create_key).collect();
         candidates.truncate(0);
-        let mut length = self.best_rows.limit.saturating_add(self.best_rows.limit / 4).max(16);
+        let mut length = self.best_rows.limit.clamp(12, 1 << 24) * 5 / 4;
         loop {
             let threshold = self.best_rows.threshold;
             keys.retain(|key| f32::from_bits(!(key >> 32) as u32) >= threshold);
