@@ -6,8 +6,9 @@ use raftsearch_blockfile::{Corruption, Section};
 use raftsearch_runtime::HashMap;
 
 use super::dictionary::{Entry, count_home_slots, encode_dictionary};
-use super::lists::{BAND_ROWS, CODE_BITS, MAX_EXACT_CODE, WINDOW_POSTINGS, encode_frequency, encode_list};
+use super::lists::{BAND_ROWS, CODE_BITS, CODE_MASK, MAX_EXACT_CODE, WINDOW_POSTINGS, encode_frequency, encode_list};
 use super::{KeywordIndex, Layout, LiveRowCache, NO_RANK, RankedRow, get_granule_bits};
+use crate::posting::SATURATED_FREQUENCY;
 use crate::segment::Segment;
 use crate::segment::dictionary::{Bucket, TermEntry};
 use crate::segment::format::Partition;
@@ -84,13 +85,20 @@ fn encode_tenant(
         for list in term_lists {
             let (part, segment, partition) = parts[list.part as usize];
             let list = segment.read_list(partition, TermEntry { ordinal: 0, list: list.reference })?;
-            list.visit_postings(|row, posting| {
-                if row >= part.row_count {
-                    return Err(Corruption::new(format!("a posting has row {row} of {}", part.row_count)));
-                }
-                encoder.push_posting(part.offset + row, list.read_frequency(row, posting)?);
-                Ok(())
-            })?;
+            list.visit_postings(
+                #[inline(always)]
+                |row, posting| {
+                    if row >= part.row_count {
+                        return Err(Corruption::new(format!("a posting has row {row} of {}", part.row_count)));
+                    }
+                    let frequency = match posting.get_frequency() {
+                        SATURATED_FREQUENCY => list.read_frequency(row, posting)?,
+                        frequency => frequency,
+                    };
+                    encoder.push_posting(part.offset + row, frequency);
+                    Ok(())
+                },
+            )?;
             unpaused_count += list.count_postings();
         }
         if encoder.finish_term(term_lists[0].hash).is_none() {
@@ -114,7 +122,7 @@ pub(super) struct Encoder<'a> {
     entries: Vec<Entry>,
     counted_list_count: u32,
     high_frequencies: HashMap<(u32, u32), u32>,
-    /// The current term's values of `rank << 4 | code`, and the ranks and frequencies of those with inexact codes.
+    /// The current term's values of `offset << 4 | code`, and the ranks and frequencies of those with inexact codes.
     postings: Vec<u32>,
     inexact_postings: Vec<(u32, u32)>,
 }
@@ -133,15 +141,19 @@ impl<'a> Encoder<'a> {
     /// Adds the row at `offset` to the current term.
     #[inline]
     pub fn push_posting(&mut self, offset: u32, frequency: u32) {
-        let (rank, code) = (self.ranks[offset as usize], encode_frequency(frequency));
-        self.postings.push(rank << CODE_BITS | u32::from(code));
+        let code = encode_frequency(frequency);
+        self.postings.push(offset << CODE_BITS | u32::from(code));
         if code > MAX_EXACT_CODE {
-            self.inexact_postings.push((rank, frequency));
+            self.inexact_postings.push((self.ranks[offset as usize], frequency));
         }
     }
 
     /// Ends the current term, whose `hash` exceeds the earlier ones. Returns `None` if the index is too large.
     pub fn finish_term(&mut self, hash: u64) -> Option<()> {
+        // In a loop of their own, the cache misses of the ranks overlap.
+        for posting in &mut self.postings {
+            *posting = self.ranks[(*posting >> CODE_BITS) as usize] << CODE_BITS | *posting & CODE_MASK;
+        }
         self.postings.sort_unstable();
         self.postings.dedup_by_key(|posting| *posting >> CODE_BITS);
         let (band_count, index) = (self.rows.len().div_ceil(BAND_ROWS), self.words.len() - self.start);
