@@ -20,6 +20,11 @@ pub struct Bm25 {
     divisor: f64,
 }
 
+#[inline(always)]
+fn score_term(idf: f64, frequency: f64, norm: f64) -> f64 {
+    idf * frequency / (frequency + norm)
+}
+
 impl Bm25 {
     /// Computes the term weights of `statistics`.
     pub fn new(statistics: &Statistics) -> Self {
@@ -51,10 +56,31 @@ impl Bm25 {
             if frequency > 0 {
                 let divisor = if frequency == EXACT_MATCH_FREQUENCY { 1.0 } else { self.divisor };
                 let frequency = f64::from(frequency) / divisor;
-                score += self.idfs[term_index] * frequency / (frequency + norm);
+                score += score_term(self.idfs[term_index], frequency, norm);
             }
         }
         score
+    }
+
+    /// Returns the [`Self::score`] of `N` documents at once, whose frequencies have no unit. `term_frequencies` has those
+    /// of each term in query order, and may omit the terms that no document has.
+    #[inline(always)]
+    pub(crate) fn score_documents<'a, const N: usize>(
+        &self,
+        term_frequencies: impl Iterator<Item = (usize, &'a [u32; N])>,
+        lengths: &[u32; N],
+    ) -> [f64; N] {
+        let (mut norms, mut scores) = ([0.0; N], [0.0; N]);
+        for (norm, &length) in norms.iter_mut().zip(lengths) {
+            *norm = self.compute_divided_norm(f64::from(length));
+        }
+        for (term_index, frequencies) in term_frequencies {
+            let idf = self.idfs[term_index];
+            for index in 0..N {
+                scores[index] += score_term(idf, f64::from(frequencies[index]), norms[index]);
+            }
+        }
+        scores
     }
 
     /// Returns an upper bound of the score of a document that has only `terms`, and at most `provisional_score` under

@@ -1,5 +1,6 @@
 //! The keyword ranking of the scopes that a tenant's index has.
 
+use compact_str::CompactString;
 use raftsearch_blockfile::{Corruption, load_in_batches};
 use raftsearch_runtime::should_stop;
 use smallvec::SmallVec;
@@ -10,9 +11,9 @@ use super::scope::Scopes;
 use super::ties::Ranking;
 use super::{Bm25, Candidate, INSTRUCTION_SET, KeywordCandidate, Query};
 use crate::tenant_index::TenantIndex;
-use crate::tenant_index::keyword::{KeywordReader, MAX_TERMS, QueryLists, RowSelection};
+use crate::tenant_index::keyword::{KeywordReader, MAX_TERMS, QueryLists, RankedRow, RowSelection};
 
-/// The least number of hits whose ids are read together.
+/// The least number of hits that are sorted together.
 const MIN_BATCH_HITS: usize = 256;
 
 /// Returns the reader of `tenant_index`, if it can rank the keywords of `query`.
@@ -80,24 +81,30 @@ impl<'a> IndexedKeywords<'a> {
         bm25: &Bm25,
         limit: usize,
     ) -> Result<Ranking<KeywordCandidate>, Corruption> {
+        let test_offsets = |offsets: &[u32]| rows.test_rows(offsets.iter().map(|&it| indexed_rows.find_origin(it)));
         let selection = RowSelection {
             mask: indexed_rows.mask.as_deref(),
             ranked_mask: rows.scopes.get_stored_candidates().map_or(&[], |stored| &stored.ranked_words),
             is_restricted: rows.is_restricted() || self.has_filter,
-            test_offsets: &|offsets| rows.test_rows(offsets.iter().map(|&offset| indexed_rows.find_origin(offset))),
+            test_offsets: rows.scopes.has_filter().then_some(&test_offsets),
         };
-        let mut best_rows = self.lists.rank_rows(*INSTRUCTION_SET, bm25, selection, limit);
-        let scored_rows = best_rows.sort_rows();
-        let mut ranking = Ranking::new(Vec::with_capacity(scored_rows.len().min(limit.saturating_add(MIN_BATCH_HITS))));
-        for batch in scored_rows.chunks(limit.max(MIN_BATCH_HITS)).take_while(|batch| !should_stop(batch.len() * 100)) {
-            let origins: SmallVec<[_; 64]> = batch.iter().map(|row| indexed_rows.find_origin(row.offset)).collect();
-            origins.iter().for_each(|&(scope, row)| scope.snapshot.prefetch_id(row));
-            load_in_batches(|| origins.iter().for_each(|&(scope, row)| _ = scope.snapshot.read_id_and_length(row)));
-            for (scored, (scope, row)) in batch.iter().zip(origins) {
-                let (id, row) = (scope.snapshot.read_id_and_length(row)?.0.into(), scope.get_address(row));
-                let candidate = Candidate { view: scope.view, row, id, score: scored.score, details: None };
-                let term_frequencies = SmallVec::from_slice(best_rows.get_frequencies(scored));
-                ranking.hits.push(KeywordCandidate { candidate, length: scored.length, term_frequencies });
+        let best_rows = self.lists.rank_rows(*INSTRUCTION_SET, bm25, selection, limit);
+        let read_id = |row: &RankedRow| match row.id.get_inline().map(CompactString::from_utf8) {
+            Some(Ok(id)) => Ok(id),
+            _ => {
+                let (scope, row) = indexed_rows.find_origin(row.offset);
+                Ok::<_, Corruption>(scope.snapshot.read_id_and_length(row)?.0.into())
+            }
+        };
+        load_in_batches(|| best_rows.iterate_rows().for_each(|(_, row, _)| _ = read_id(row)));
+        let (mut scored_rows, batch_length) = (best_rows.iterate_rows(), limit.max(MIN_BATCH_HITS));
+        let mut ranking = Ranking::new(Vec::with_capacity(scored_rows.len().min(batch_length)));
+        while scored_rows.len() > 0 && !should_stop(scored_rows.len().min(batch_length) * 50) {
+            for (score, ranked_row, frequencies) in scored_rows.by_ref().take(batch_length) {
+                let (id, (scope, row)) = (read_id(ranked_row)?, indexed_rows.find_origin(ranked_row.offset));
+                let candidate = Candidate { view: scope.view, row: scope.get_address(row), id, score, details: None };
+                let term_frequencies = SmallVec::from_slice(frequencies);
+                ranking.hits.push(KeywordCandidate { candidate, length: ranked_row.length, term_frequencies });
             }
             ranking.sort_ties();
             ranking.truncate(limit);

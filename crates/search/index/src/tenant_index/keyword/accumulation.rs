@@ -4,7 +4,7 @@ use raftsearch_blockfile::prefetch;
 use raftsearch_runtime::should_stop;
 
 use super::kernels::{Kernels, Weights};
-use super::lists::{BAND_ROWS, Band, CODE_BITS, CODE_COUNT, CODE_MASK, LINE_ROWS, WINDOW_POSTINGS};
+use super::lists::{BAND_ROWS, Band, CODE_BITS, CODE_COUNT, CODE_MASK, LINE_ROWS, MAX_FREQUENCIES, WINDOW_POSTINGS};
 use super::ranker::{DENSE_BAND_COST, LOOKUP_COST, Ranker, compute_score};
 use crate::bitmap::iterate_word;
 
@@ -39,7 +39,7 @@ fn compute_weights(scaled_idf: f32, norm: f32) -> Weights {
     const ROUNDING_SUMMAND: f32 = (1 << 23) as f32;
     let mut weights = [0; CODE_COUNT];
     for (code, weight) in weights.iter_mut().enumerate() {
-        let score = compute_score(scaled_idf, code, norm) + 0.501;
+        let score = compute_score(scaled_idf, MAX_FREQUENCIES[code], norm) + 0.501;
         *weight = ((if score < 255.0 { score } else { 255.0 }) + ROUNDING_SUMMAND).to_bits() as u8;
     }
     weights[0] = 0;
@@ -49,7 +49,7 @@ fn compute_weights(scaled_idf: f32, norm: f32) -> Weights {
 impl<K: Kernels> Ranker<'_, K> {
     /// Makes candidates of the rows of `band` that can reach the threshold with the lists from the lead on. Returns how
     /// many of them are pending.
-    #[inline(always)]
+    #[inline(never)]
     pub fn accumulate_band(&mut self, band: usize) -> usize {
         self.buffers.is_band_done[band] = true;
         self.kernels.vectorize(
@@ -86,6 +86,7 @@ impl<K: Kernels> Ranker<'_, K> {
         };
         let growth = get_norm(self, BAND_ROWS - 1) / get_norm(self, 0) - 1.0;
         let max_table_count = BAND_LINES.min(BAND_ROWS >> self.granule_bits);
+        let growth = growth * (BAND_LINES / line_count) as f32;
         let table_count = ((growth / NORM_GROWTH_PER_TABLE) as usize).min(max_table_count).next_power_of_two();
         let table_bits = (BAND_ROWS / table_count).ilog2();
         self.buffers.sums.sums[..line_count * LINE_ROWS].fill(0);
@@ -177,6 +178,7 @@ impl<K: Kernels> Ranker<'_, K> {
         let max_bound = self.get_remaining_bound(self.lead, band);
         let (BandSums { sums, matches, .. }, candidates) =
             (&mut self.buffers.sums, &mut self.buffers.candidates[next_list]);
+        candidates.reserve(BAND_ROWS);
         let mut occupied_words = 0;
         for (index, &word) in matches.iter().enumerate() {
             occupied_words |= u64::from(word != 0) << index;

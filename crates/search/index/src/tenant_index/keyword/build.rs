@@ -3,11 +3,10 @@
 use std::ops::Range;
 
 use raftsearch_blockfile::{Corruption, Section};
-use raftsearch_runtime::HashMap;
 
 use super::dictionary::{Entry, count_home_slots, encode_dictionary};
-use super::lists::{BAND_ROWS, CODE_BITS, CODE_MASK, MAX_EXACT_CODE, WINDOW_POSTINGS, encode_frequency, encode_list};
-use super::{KeywordIndex, Layout, LiveRowCache, NO_RANK, RankedRow, get_granule_bits};
+use super::lists::{BAND_ROWS, CODE_BITS, CODE_MASK, MAX_EXACT_CODE, PADDING_WORDS, encode_frequency, encode_list};
+use super::{KeywordIndex, Layout, LiveRowCache, NO_RANK, RankedRow, get_granule_bits, hash_posting};
 use crate::posting::SATURATED_FREQUENCY;
 use crate::segment::Segment;
 use crate::segment::dictionary::{Bucket, TermEntry};
@@ -18,7 +17,7 @@ use crate::tenant_index::build::{BuildInput, PlannedTenant};
 /// A build gives way to waiting searches after this many postings.
 const POSTINGS_PER_PAUSE: usize = 1 << 13;
 /// The bytes of a row besides its postings.
-const ROW_BYTES: u64 = 16;
+const ROW_BYTES: u64 = 32;
 
 /// Returns about how many bytes the index of `tenant` takes at most.
 pub(in crate::tenant_index) fn estimate_bytes(input: &BuildInput<'_>, tenant: &PlannedTenant) -> u64 {
@@ -62,7 +61,8 @@ fn encode_tenant(
         let Some(segment) = input.get_segment(part) else { continue };
         let partition = segment.read_partition(part.partition)?;
         for (offset, row) in (part.offset..).zip(part.first_row..part.first_row + part.row_count) {
-            rows.push(RankedRow { offset, length: segment.read_row_header(row)?.length });
+            let header = segment.read_row_header(row)?;
+            rows.push(RankedRow { offset, length: header.length, id: header.id });
         }
         segment.get_dictionary(partition).read_entries(&mut entries)?;
         let (hashes, index) = (segment.vocabulary.read_hashes()?, parts.len() as u32);
@@ -121,7 +121,7 @@ pub(super) struct Encoder<'a> {
     ranks: Vec<u32>,
     entries: Vec<Entry>,
     counted_list_count: u32,
-    high_frequencies: HashMap<(u32, u32), u32>,
+    high_frequencies: Vec<Entry>,
     /// The current term's values of `offset << 4 | code`, and the ranks and frequencies of those with inexact codes.
     postings: Vec<u32>,
     inexact_postings: Vec<(u32, u32)>,
@@ -158,30 +158,35 @@ impl<'a> Encoder<'a> {
         self.postings.dedup_by_key(|posting| *posting >> CODE_BITS);
         let (band_count, index) = (self.rows.len().div_ceil(BAND_ROWS), self.words.len() - self.start);
         let reference = encode_list(&self.postings, band_count, index, &mut self.counted_list_count, self.words)?;
-        self.entries.push(Entry { hash, reference });
+        self.entries.push(Entry { hash, value: reference });
         self.postings.clear();
         let inexact_postings = self.inexact_postings.drain(..);
-        self.high_frequencies.extend(inexact_postings.map(|(rank, frequency)| ((reference, rank), frequency)));
+        self.high_frequencies
+            .extend(inexact_postings.map(|(rank, value)| Entry { hash: hash_posting(reference, rank), value }));
         Some(())
     }
 
     pub fn finish(self) -> EncodedIndex {
-        let Self { words, start, rows, ranks, entries, counted_list_count, high_frequencies, .. } = self;
+        let Self { words, start, rows, ranks, entries, counted_list_count, mut high_frequencies, .. } = self;
+        high_frequencies.sort_unstable_by_key(|entry| entry.hash);
         let mut append_array = |append: &dyn Fn(&mut Vec<u32>)| {
             append(words);
             words.len() - start
         };
         let granules = rows.iter().step_by(1 << get_granule_bits(rows.len()));
+        let min_lengths: Vec<_> = granules.map(|row| row.length.min(u16::MAX.into())).collect();
+        let pack_lengths = |pair: &[u32]| pair[0] | pair[pair.len() - 1] << u16::BITS;
         let layout = Layout {
-            lists: append_array(&|words| words.extend([0; WINDOW_POSTINGS / 2])),
+            lists: append_array(&|words| words.extend([0; PADDING_WORDS / 2])),
             dictionary: append_array(&|words| encode_dictionary(&entries, words)),
-            min_lengths: append_array(&|words| words.extend(granules.clone().map(|row| row.length))),
+            high_frequencies: append_array(&|words| encode_dictionary(&high_frequencies, words)),
+            min_lengths: append_array(&|words| words.extend(min_lengths.chunks(2).map(pack_lengths))),
             rows: append_array(&|words| words.extend(bytemuck::cast_slice::<_, u32>(&rows))),
             ranks: append_array(&|words| words.extend(&ranks)),
-            home_slot_count: count_home_slots(entries.len()),
+            home_slot_counts: [entries.len(), high_frequencies.len()].map(count_home_slots),
         };
         let live_rows = LiveRowCache::new(rows.len(), counted_list_count as usize);
-        EncodedIndex { words: start..words.len(), layout, live_rows, high_frequencies }
+        EncodedIndex { words: start..words.len(), layout, live_rows }
     }
 }
 
@@ -190,14 +195,13 @@ pub(super) struct EncodedIndex {
     words: Range<usize>,
     layout: Layout,
     live_rows: LiveRowCache,
-    high_frequencies: HashMap<(u32, u32), u32>,
 }
 
 impl EncodedIndex {
     /// `section` has the words that the encoder has appended to.
     pub fn open(self, section: &Section) -> Result<KeywordIndex, Corruption> {
-        let Self { words, layout, live_rows, high_frequencies } = self;
+        let Self { words, layout, live_rows } = self;
         let section = section.slice(words.start * size_of::<u32>(), words.len() * size_of::<u32>())?;
-        Ok(KeywordIndex { section, layout, live_rows, high_frequencies })
+        Ok(KeywordIndex { section, layout, live_rows })
     }
 }

@@ -1,4 +1,4 @@
-//! A hash table from term hashes to list references.
+//! A hash table from 64-bit hashes to 32-bit values.
 //!
 //! The entries are in the order of their hashes, each in its home slot or directly after its predecessor. A lookup
 //! therefore ends at the first hash that is not lower.
@@ -15,7 +15,7 @@ const SLOTS_PER_EIGHT_ENTRIES: usize = 10;
 #[repr(C, packed(4))]
 pub(super) struct Entry {
     pub hash: u64,
-    pub reference: u32,
+    pub value: u32,
 }
 
 /// Returns the number of home slots for `entry_count` entries.
@@ -49,9 +49,9 @@ impl Dictionary<'_> {
     }
 
     #[inline(always)]
-    pub fn find_reference(self, hash: u64) -> Option<u32> {
+    pub fn find_value(self, hash: u64) -> Option<u32> {
         let slots = self.slots.get(get_home_slot(hash, self.home_count)..)?;
         let entry = slots.iter().find(|entry| { entry.hash } >= hash)?;
-        ({ entry.hash } == hash).then_some(entry.reference)
+        ({ entry.hash } == hash).then_some(entry.value)
     }
 }

@@ -7,7 +7,7 @@
 //! posting count
 //! index among the tenant's counted lists       if the count is at least MIN_COUNTED_POSTINGS
 //! rank << 4 | code, for each posting           in a short list; the other lists have instead:
-//! start << 4 | highest code, for each band     and one more for the end. A start counts 16-bit words
+//! start << 8 | top frequency, for each band    and one more for the end. A start counts 16-bit words
 //! each band's 16-bit words                     sparse: row in the band << 4 | code. Dense: the code of every row, or 0
 //! ```
 
@@ -15,7 +15,8 @@ use std::borrow::Cow;
 
 use raftsearch_blockfile::{prefetch, prefetch_slice};
 
-use super::kernels::Kernels;
+use super::kernels::{Kernels, LANE_COUNT, Lanes, map_lanes};
+use crate::bitmap::iterate_word;
 
 pub(super) const BAND_BITS: u32 = 12;
 pub(super) const BAND_ROWS: usize = 1 << BAND_BITS;
@@ -25,11 +26,23 @@ pub(super) const CODE_MASK: u32 = CODE_COUNT as u32 - 1;
 /// The highest frequency of each code. That of the last code exceeds every frequency.
 pub(super) const MAX_FREQUENCIES: [f32; CODE_COUNT] =
     [0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 8.0, 10.0, 13.0, 17.0, 23.0, 32.0, 56.0, 1e12];
+/// A table of bands has the highest frequency of a band's highest code, or this for the last code.
+const UNBOUNDED_FREQUENCY: u32 = u8::MAX as u32;
+const TOP_FREQUENCIES: [u8; CODE_COUNT] = {
+    let (mut frequencies, mut code) = ([0; CODE_COUNT], 0);
+    while code < CODE_COUNT {
+        (frequencies[code], code) = (MAX_FREQUENCIES[code] as u8, code + 1);
+    }
+    frequencies
+};
+const START_SHIFT: u32 = u8::BITS;
 /// Up to this code, a code is the frequency.
 pub(super) const MAX_EXACT_CODE: u8 = 8;
 
-/// The postings that a kernel compares at once. At least this many words follow every list.
+/// The postings that a kernel compares at once.
 pub(super) const WINDOW_POSTINGS: usize = 32;
+/// At least this many 16-bit words follow every list.
+pub(super) const PADDING_WORDS: usize = WINDOW_POSTINGS + 2;
 pub(super) type Window = [u16; WINDOW_POSTINGS];
 
 /// The low halves of the bytes are the codes of 64 rows, and the high halves those of the next 64.
@@ -47,8 +60,10 @@ const INLINE_FLAG: u32 = 1 << 31;
 /// In a list reference: the list has a table of bands. The lower bits are the index of its first word.
 const LONG_FLAG: u32 = 1 << 30;
 
-/// The lookups between the prefetch of a window and its use.
-const PREFETCH_DISTANCE: usize = 24;
+/// The lookups whose cache misses overlap.
+const BATCH_LOOKUPS: usize = 64;
+/// The fractional bits of the estimate of a posting's position.
+const SCALE_BITS: u32 = 23;
 
 pub(super) fn encode_frequency(frequency: u32) -> u8 {
     match u8::try_from(frequency) {
@@ -99,8 +114,8 @@ pub(super) fn encode_list(
 #[inline(always)]
 fn encode_bands(postings: &[u32], band_count: usize) -> (Vec<u32>, Vec<u16>) {
     let get_band = |posting: u32| (posting >> (BAND_BITS + CODE_BITS)) as usize;
-    let (mut table, mut words) = (vec![0; band_count + 1], Vec::with_capacity(postings.len() + WINDOW_POSTINGS));
-    // At first, each entry has the posting count of its band instead of the start.
+    let (mut table, mut words) = (vec![0; band_count + 1], Vec::with_capacity(postings.len() + PADDING_WORDS));
+    // At first, each entry has the posting count of its band and its highest code.
     for &posting in postings {
         let entry = &mut table[get_band(posting)];
         *entry = (*entry).max(*entry & !CODE_MASK | posting & CODE_MASK) + (1 << CODE_BITS);
@@ -115,7 +130,7 @@ fn encode_bands(postings: &[u32], band_count: usize) -> (Vec<u32>, Vec<u16>) {
     let mut start = 0;
     for entry in &mut table {
         let count = *entry >> CODE_BITS;
-        *entry = start << CODE_BITS | *entry & CODE_MASK;
+        *entry = start << START_SHIFT | u32::from(TOP_FREQUENCIES[(*entry & CODE_MASK) as usize]);
         start += if count as usize > MAX_SPARSE_POSTINGS { DENSE_WORDS as u32 } else { count };
     }
     (table, words)
@@ -182,7 +197,7 @@ impl<'a> List<'a> {
             (table.into(), bytemuck::cast_slice(words).into())
         } else {
             let (table, mut words) = encode_bands(&list[header_length..][..posting_count], band_count);
-            words.extend([0; WINDOW_POSTINGS]);
+            words.extend([0; PADDING_WORDS]);
             (table.into(), words.into())
         };
         Self { reference, posting_count, counted_index, row_count, table, words }
@@ -194,15 +209,23 @@ impl<'a> List<'a> {
         prefetch_slice(&self.words[..self.posting_count.min(max_count)]);
     }
 
-    /// Returns the highest frequency code of each band, or 0 for one without postings.
+    /// Iterates over an upper bound of the frequencies of each band, and its words.
     #[inline(always)]
-    pub(super) fn iterate_max_codes(&self) -> impl Iterator<Item = usize> {
-        self.table.iter().map(|entry| (entry & CODE_MASK) as usize)
+    pub(super) fn iterate_band_sizes(&self) -> impl Iterator<Item = (f32, u32)> {
+        self.table.iter().zip(&self.table[1..]).map(
+            #[inline(always)]
+            |(&entry, &next)| {
+                let frequency = entry % (1 << START_SHIFT);
+                let bound =
+                    if frequency == UNBOUNDED_FREQUENCY { MAX_FREQUENCIES[CODE_COUNT - 1] } else { frequency as f32 };
+                (bound, (next >> START_SHIFT) - (entry >> START_SHIFT))
+            },
+        )
     }
 
     #[inline(always)]
     pub(super) fn get_band(&self, band: usize) -> Band<'_> {
-        let (start, end) = (self.table[band] >> CODE_BITS, self.table[band + 1] >> CODE_BITS);
+        let (start, end) = (self.table[band] >> START_SHIFT, self.table[band + 1] >> START_SHIFT);
         let (words, count) = (&self.words[start as usize..], (end - start) as usize);
         match words.first_chunk::<DENSE_WORDS>() {
             Some(words) if count == DENSE_WORDS => Band::Dense(bytemuck::cast_ref(words)),
@@ -210,77 +233,112 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Calls `visit(index, code)` for each of `ranks` in order, with the frequency code of that row, or 0.
-    #[inline(always)]
-    pub(super) fn look_up_codes(&self, kernels: impl Kernels, ranks: &[u32], mut visit: impl FnMut(usize, u8)) {
-        let (table, words) = (&*self.table, &*self.words);
-        let last_band = table.len() - 2;
-        let last_band_scale = ((BAND_ROWS * BAND_ROWS) / (self.row_count - last_band * BAND_ROWS)) as u64;
-        let mut probes = [Probe::default(); PREFETCH_DISTANCE.next_power_of_two()];
-        for index in 0..ranks.len() + PREFETCH_DISTANCE.min(ranks.len()) {
-            if let Some(&rank) = ranks.get(index) {
-                let (band, row) = (rank as usize / BAND_ROWS, rank % BAND_ROWS as u32);
-                let scale = if band == last_band { last_band_scale } else { BAND_ROWS as u64 };
-                let probe = Probe::new(table[band] >> CODE_BITS, table[band + 1] >> CODE_BITS, row, scale);
-                prefetch(words.as_ptr().wrapping_add(probe.position as usize));
-                prefetch(words.as_ptr().wrapping_add((probe.position + probe.last_lane) as usize));
-                probes[index % probes.len()] = probe;
-            }
-            if let Some(index) = index.checked_sub(PREFETCH_DISTANCE.min(ranks.len())) {
-                visit(index, probes[index % probes.len()].read_code(kernels, words));
-            }
-        }
+    /// Writes the frequency code of each of `ranks`, or 0, to `codes`. The rest of their last vector becomes arbitrary.
+    #[inline(never)]
+    pub(super) fn look_up_codes(&self, kernels: impl Kernels, ranks: &[u32], codes: &mut [Lanes<u32>]) {
+        kernels.vectorize(
+            #[inline(always)]
+            || {
+                let mut probes = [Probes::default(); BATCH_LOOKUPS / LANE_COUNT];
+                for (ranks, codes) in ranks.chunks(BATCH_LOOKUPS).zip(codes.chunks_mut(probes.len())) {
+                    for (ranks, probes) in ranks.chunks(LANE_COUNT).zip(&mut probes) {
+                        probes.locate_rows(self, ranks);
+                    }
+                    for ((ranks, probes), codes) in ranks.chunks(LANE_COUNT).zip(&probes).zip(codes) {
+                        probes.read_codes(kernels, &self.words, ranks.len(), codes);
+                    }
+                }
+            },
+        );
     }
 }
 
-/// Where a row's code is, or is likely to be.
+/// Where the codes of some rows are, or are likely to be.
 #[derive(Clone, Copy, Default)]
-struct Probe {
+#[repr(align(64))]
+struct Probes {
+    ranks: Lanes<u32>,
+    /// The words of each row's band.
+    starts: Lanes<u32>,
+    ends: Lanes<u32>,
     /// The word that has the code in a dense band, or the start of a window in a sparse one.
-    position: u32,
-    /// The last posting of the window, or 0.
-    last_lane: u32,
-    /// The band's words.
-    start: u32,
-    count: u16,
-    row: u16,
+    positions: Lanes<u32>,
 }
 
-impl Probe {
-    /// `scale` is `BAND_ROWS` squared, divided by the rows of the band.
+impl Probes {
+    /// Starts loading the words of at most one vector of `ranks`.
     #[inline(always)]
-    fn new(start: u32, end: u32, row: u32, scale: u64) -> Self {
-        let (count, window) = (end - start, WINDOW_POSTINGS as u32);
-        let (offset, last_lane) = if count == DENSE_WORDS as u32 {
-            (row / LINE_ROWS as u32 * 32 + row % 64 / 2, 0)
-        } else {
-            // Rows of one length are in no order that relates to a term, so its postings are spread evenly.
-            let estimate = ((u64::from(row * count) * scale) >> (2 * BAND_BITS)) as u32;
-            (estimate.saturating_sub(window / 2).min(count.saturating_sub(window)), count.clamp(1, window) - 1)
-        };
-        Self { position: start + offset, last_lane, start, count: count as u16, row: row as u16 }
+    fn locate_rows(&mut self, list: &List<'_>, ranks: &[u32]) {
+        let (table, window) = (&*list.table, WINDOW_POSTINGS as u32);
+        for (lane, &rank) in (0..LANE_COUNT).zip(ranks) {
+            let entries: &[u32; 2] = table[rank as usize / BAND_ROWS..].first_chunk().expect("the rank has a band");
+            (self.ranks[lane], self.starts[lane], self.ends[lane]) = (rank, entries[0], entries[1]);
+        }
+        let last_band_start = (table.len() as u32 - 2) * BAND_ROWS as u32;
+        let last_band_scale = (1 << SCALE_BITS) / (list.row_count as u32 - last_band_start);
+        self.starts = map_lanes(|lane| self.starts[lane] >> START_SHIFT);
+        self.ends = map_lanes(|lane| self.ends[lane] >> START_SHIFT);
+        self.positions = map_lanes(
+            #[inline(always)]
+            |lane| {
+                let (rank, count) = (self.ranks[lane], self.ends[lane].wrapping_sub(self.starts[lane]));
+                let row = rank % BAND_ROWS as u32;
+                // Rows of one length are in no order that relates to a term, so its postings are spread evenly.
+                let scale = if rank >= last_band_start { last_band_scale } else { 1 << (SCALE_BITS - BAND_BITS) };
+                let estimate = row.wrapping_mul(count).wrapping_mul(scale) >> SCALE_BITS;
+                let sparse_offset = estimate.saturating_sub(window / 2).min(count.saturating_sub(window));
+                let dense_offset = row / LINE_ROWS as u32 * 32 + row % 64 / 2;
+                self.starts[lane] + if count == DENSE_WORDS as u32 { dense_offset } else { sparse_offset }
+            },
+        );
+        for lane in 0..ranks.len().min(LANE_COUNT) {
+            let is_dense = self.ends[lane] - self.starts[lane] == DENSE_WORDS as u32;
+            let last_position = self.ends[lane].min(self.positions[lane] + if is_dense { 0 } else { window });
+            prefetch(list.words.as_ptr().wrapping_add(self.positions[lane] as usize));
+            prefetch(list.words.as_ptr().wrapping_add(last_position as usize));
+        }
     }
 
+    /// Writes the codes of the first `count` lanes to `codes`.
     #[inline(always)]
-    fn read_code(self, kernels: impl Kernels, words: &[u16]) -> u8 {
-        let (position, row, count) = (self.position as usize, self.row, usize::from(self.count));
-        if count == DENSE_WORDS {
-            return (words[position] >> (row % 2 * 8 + row / 64 % 2 * CODE_BITS as u16)) as u8 & CODE_MASK as u8;
+    fn read_codes(&self, kernels: impl Kernels, words: &[u16], count: usize, codes: &mut Lanes<u32>) {
+        let rows = map_lanes(|lane| self.ranks[lane] % BAND_ROWS as u32);
+        let is_dense = |lane: usize| self.ends[lane].wrapping_sub(self.starts[lane]) == DENSE_WORDS as u32;
+        // Each has the first word that is not before its row, and in the high half that word's index in the window.
+        let mut found = [1 << u16::BITS; LANE_COUNT];
+        for lane in 0..count.min(LANE_COUNT) {
+            let words: &[u16; WINDOW_POSTINGS + 1] =
+                words[self.positions[lane] as usize..].first_chunk().expect("padding follows every list");
+            let window = words.first_chunk().expect("a window is shorter");
+            let index = if is_dense(lane) { 0 } else { kernels.match_rows(window, rows[lane] as u16).trailing_zeros() };
+            found[lane] = index << u16::BITS | u32::from(words[index as usize]);
         }
-        let window: &Window = words[position..].first_chunk().expect("a window follows every list");
-        let lane = kernels.match_row(window, row).trailing_zeros() as usize;
-        let (first_row, last_row) = (window[0] >> CODE_BITS, window[WINDOW_POSTINGS - 1] >> CODE_BITS);
-        let (start, end) = (self.start as usize, self.start as usize + count);
-        if ((row < first_row) & (position > start)) | ((row > last_row) & (position + WINDOW_POSTINGS < end)) {
-            return search_code(&words[start..end], row);
+        *codes = map_lanes(
+            #[inline(always)]
+            |lane| {
+                let (row, index, word) = (rows[lane], found[lane] >> u16::BITS, found[lane] % (1 << u16::BITS));
+                let is_found = (word >> CODE_BITS == row) & (self.positions[lane] + index < self.ends[lane]);
+                let dense_code = word >> (row % 2 * u8::BITS + row / 64 % 2 * CODE_BITS);
+                (if is_dense(lane) { dense_code } else { word * u32::from(is_found) }) & CODE_MASK
+            },
+        );
+        let misses = map_lanes(
+            #[inline(always)]
+            |lane| {
+                let (position, index) = (self.positions[lane], found[lane] >> u16::BITS);
+                let is_before = (index == 0) & (position > self.starts[lane]);
+                let is_after = (index == WINDOW_POSTINGS as u32) & (position + index < self.ends[lane]);
+                f32::from(u8::from((is_before | is_after) & !is_dense(lane)))
+            },
+        );
+        for lane in iterate_word(kernels.match_values(misses, 1.0).into()).map(|lane| lane as usize % LANE_COUNT) {
+            codes[lane] = search_code(&words[self.starts[lane] as usize..self.ends[lane] as usize], rows[lane]);
         }
-        let code = window[lane % WINDOW_POSTINGS] as u8 & CODE_MASK as u8;
-        std::hint::select_unpredictable(lane < count.min(WINDOW_POSTINGS), code, 0)
     }
 }
 
 #[cold]
-fn search_code(postings: &[u16], row: u16) -> u8 {
-    let index = postings.binary_search_by_key(&row, |posting| posting >> CODE_BITS);
-    index.map_or(0, |index| postings[index] as u8 & CODE_MASK as u8)
+fn search_code(postings: &[u16], row: u32) -> u32 {
+    let index = postings.binary_search_by_key(&row, |&posting| u32::from(posting) >> CODE_BITS);
+    index.map_or(0, |index| u32::from(postings[index]) & CODE_MASK)
 }

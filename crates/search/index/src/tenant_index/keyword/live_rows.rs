@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::InstructionSet;
 
-use super::kernels::{Kernels, dispatch_kernels};
+use super::kernels::{Kernels, LANE_COUNT, dispatch_kernels};
 use super::lists::{BAND_ROWS, Band, CODE_BITS, CODE_COUNT, LINE_ROWS, List};
 use super::{KeywordReader, NO_RANK, QueryLists, count_mask_words};
 use crate::bitmap::{clear_trailing_bits, iterate_bits, set_bits};
@@ -156,13 +156,11 @@ impl DeadRows {
 /// Returns how many of `ranks` are in `list`.
 #[inline(always)]
 fn count_ranks(kernels: impl Kernels, list: &List<'_>, ranks: &[u32]) -> usize {
-    let mut count = 0;
-    list.look_up_codes(
-        kernels,
-        ranks,
-        #[inline(always)]
-        |_, code| count += usize::from(code > 0),
-    );
+    let (mut count, mut codes) = (0, [[0; LANE_COUNT]; 4]);
+    for ranks in ranks.chunks(codes.len() * LANE_COUNT) {
+        list.look_up_codes(kernels, ranks, &mut codes);
+        count += codes.as_flattened()[..ranks.len()].iter().filter(|&&code| code > 0).count();
+    }
     count
 }
 

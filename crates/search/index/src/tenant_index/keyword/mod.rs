@@ -6,6 +6,7 @@
 
 mod accumulation;
 mod build;
+mod candidates;
 mod dictionary;
 mod kernels;
 mod lists;
@@ -15,14 +16,17 @@ mod scoring;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
 use raftsearch_blockfile::{Corruption, Section, prefetch_slice};
-use raftsearch_runtime::HashMap;
 use smallvec::SmallVec;
 
 use crate::bitmap::set_bits;
+use crate::segment::format::InlineString;
 pub(super) use build::{build_indexes, estimate_bytes};
 use dictionary::Dictionary;
+use kernels::LANE_COUNT;
 use lists::{BAND_BITS, BAND_ROWS, List, prefetch_list};
 use live_rows::LiveRowCache;
 pub(crate) use ranker::RowSelection;
@@ -32,15 +36,17 @@ pub(crate) const MAX_TERMS: usize = 48;
 
 /// The rank of an offset that has no row.
 const NO_RANK: u32 = u32::MAX;
-/// A tenant's ranks are divided into at most this many *granules*, or into its bands if those are more.
-const MAX_GRANULES: usize = 128;
+/// Up to this many rows, a band is divided into *granules*, each with its own shortest length.
+const MAX_DIVIDED_ROWS: usize = 1 << 17;
 
 /// What an exact score and a hit need of a row.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-struct RankedRow {
-    offset: u32,
-    length: u32,
+pub(crate) struct RankedRow {
+    pub offset: u32,
+    pub length: u32,
+    /// See [`crate::segment::format::RowHeader::id`].
+    pub id: InlineString<12>,
 }
 
 /// The ends of the arrays of a [`KeywordReader`], in 32-bit words.
@@ -48,10 +54,12 @@ struct RankedRow {
 struct Layout {
     lists: usize,
     dictionary: usize,
+    high_frequencies: usize,
     min_lengths: usize,
     rows: usize,
     ranks: usize,
-    home_slot_count: usize,
+    /// Those of the two tables.
+    home_slot_counts: [usize; 2],
 }
 
 /// The postings of one tenant.
@@ -59,15 +67,12 @@ pub(crate) struct KeywordIndex {
     section: Section,
     layout: Layout,
     live_rows: LiveRowCache,
-    /// By list reference and rank, the frequencies that their codes do not determine.
-    high_frequencies: HashMap<(u32, u32), u32>,
 }
 
 impl KeywordIndex {
     /// Returns the memory that the index occupies.
     pub fn get_byte_count(&self) -> u64 {
-        let frequency_bytes = self.high_frequencies.capacity() * (size_of::<[u32; 3]>() + 1) * 8 / 7;
-        (self.section.len() + frequency_bytes + self.live_rows.estimate_bytes()) as u64
+        (self.section.len() + self.live_rows.estimate_bytes()) as u64
     }
 
     pub fn get_row_ranks(&self) -> RowRanks {
@@ -80,12 +85,16 @@ impl KeywordIndex {
     #[inline(always)]
     pub fn open_reader(&self) -> Result<KeywordReader<'_>, Corruption> {
         let (layout, words) = (self.layout, self.section.read_slice::<u32>(0, self.layout.ranks)?);
-        let slots = bytemuck::cast_slice(&words[layout.lists..layout.dictionary]);
+        let open_table = |range: Range<usize>, table: usize| Dictionary {
+            slots: bytemuck::cast_slice(&words[range]),
+            home_count: layout.home_slot_counts[table],
+        };
         Ok(KeywordReader {
             index: self,
             list_words: &words[..layout.lists],
-            dictionary: Dictionary { slots, home_count: layout.home_slot_count },
-            min_lengths: &words[layout.dictionary..layout.min_lengths],
+            dictionary: open_table(layout.lists..layout.dictionary, 0),
+            high_frequencies: open_table(layout.dictionary..layout.high_frequencies, 1),
+            min_lengths: bytemuck::cast_slice(&words[layout.high_frequencies..layout.min_lengths]),
             rows: bytemuck::cast_slice(&words[layout.min_lengths..layout.rows]),
             ranks: &words[layout.rows..],
         })
@@ -115,8 +124,10 @@ pub(crate) struct KeywordReader<'a> {
     index: &'a KeywordIndex,
     list_words: &'a [u32],
     dictionary: Dictionary<'a>,
-    /// By granule, the length of its first row.
-    min_lengths: &'a [u32],
+    /// By [`hash_posting`], the frequencies that their codes do not determine.
+    high_frequencies: Dictionary<'a>,
+    /// By granule, at most the length of its first row. The last granule may be repeated.
+    min_lengths: &'a [u16],
     /// By rank.
     rows: &'a [RankedRow],
     /// By offset.
@@ -143,7 +154,7 @@ impl<'a> KeywordReader<'a> {
     #[inline(always)]
     pub fn find_references(self, term_hashes: &[u64]) -> SmallVec<[Option<u32>; 8]> {
         let prefetch = |&reference: &u32| prefetch_list(self.list_words, reference, self.count_bands());
-        term_hashes.iter().map(|&hash| self.dictionary.find_reference(hash).inspect(prefetch)).collect()
+        term_hashes.iter().map(|&hash| self.dictionary.find_value(hash).inspect(prefetch)).collect()
     }
 
     /// Returns the lists of a query's `references`, and starts loading their first postings.
@@ -167,7 +178,18 @@ impl<'a> KeywordReader<'a> {
 /// Returns the binary logarithm of the rows of a granule.
 #[inline(always)]
 fn get_granule_bits(row_count: usize) -> u32 {
-    row_count.div_ceil(MAX_GRANULES).next_power_of_two().ilog2().min(BAND_BITS)
+    match row_count {
+        ..=MAX_DIVIDED_ROWS => row_count.min(BAND_ROWS).div_ceil(LANE_COUNT).next_power_of_two().ilog2(),
+        _ => BAND_BITS,
+    }
+}
+
+/// Returns a hash that only the posting of `rank` in the list at `reference` has.
+#[inline(always)]
+fn hash_posting(reference: u32, rank: u32) -> u64 {
+    // Each step is a bijection.
+    let hash = (u64::from(reference) << 32 | u64::from(rank)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 /// Returns the number of words of a mask by rank, which has whole bands.

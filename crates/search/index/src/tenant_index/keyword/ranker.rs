@@ -9,17 +9,16 @@ use std::cell::Cell;
 use raftsearch_blockfile::prefetch;
 use raftsearch_runtime::should_stop;
 use raftsearch_vector::InstructionSet;
+use smallvec::SmallVec;
 
 use super::accumulation::BandSums;
-use super::kernels::{Kernels, dispatch_kernels};
-use super::lists::{
-    BAND_BITS, BAND_ROWS, Band, CODE_BITS, CODE_COUNT, CODE_MASK, List, MAX_FREQUENCIES, MAX_SPARSE_POSTINGS,
-    WINDOW_POSTINGS,
-};
-use super::scoring::BestRows;
+use super::candidates::Candidates;
+use super::kernels::{Kernels, LANE_COUNT, Lanes, dispatch_kernels, get_lane_mask, map_lanes};
+use super::lists::{BAND_BITS, BAND_ROWS, Band, CODE_BITS, List, MAX_FREQUENCIES, MAX_SPARSE_POSTINGS};
+use super::scoring::{BestRows, ScoringBuffers};
 use super::{KeywordReader, QueryLists, count_mask_words, get_granule_bits};
 use crate::Bm25;
-use crate::bitmap::{count_bits, get_bit, iterate_bits, iterate_word, set_bits};
+use crate::bitmap::{count_bits, get_bit, iterate_bits, set_bits};
 
 /// The most candidates that wait for their lookups. The first batches are shorter, so that the threshold rises early.
 const MAX_BATCH_LENGTH: usize = 512;
@@ -48,56 +47,31 @@ pub(crate) struct RowSelection<'a> {
     pub ranked_mask: &'a [u64],
     /// Whether `mask` may lack most rows.
     pub is_restricted: bool,
-    /// Returns one bit for each of at most 64 offsets in `mask`, which tells whether its row is selected.
-    pub test_offsets: &'a dyn Fn(&[u32]) -> u64,
+    /// Returns one bit for each of at most 64 offsets in `mask`, which tells whether its row is selected. `None`
+    /// selects all.
+    pub test_offsets: Option<OffsetTest<'a>>,
 }
 
-/// Rows with upper bounds of their scores from some terms.
-#[derive(Default)]
-pub(super) struct Candidates {
-    pub ranks: Vec<u32>,
-    pub bounds: Vec<f32>,
-}
-
-impl Candidates {
-    #[inline(always)]
-    pub fn push(&mut self, rank: u32, bound: f32) {
-        self.ranks.push(rank);
-        self.bounds.push(bound);
-    }
-
-    /// Keeps the candidates for which `is_kept(rank, bound)` is true.
-    #[inline(always)]
-    pub fn retain(&mut self, is_kept: impl Fn(u32, f32) -> bool) {
-        let (ranks, mut count) = (&mut self.ranks[..], 0);
-        let bounds = &mut self.bounds[..ranks.len()];
-        for index in 0..ranks.len() {
-            let (rank, bound) = (ranks[index], bounds[index]);
-            (ranks[count], bounds[count]) = (rank, bound);
-            count += usize::from(is_kept(rank, bound));
-        }
-        self.truncate(count);
-    }
-
-    #[inline(always)]
-    pub fn truncate(&mut self, count: usize) {
-        self.ranks.truncate(count);
-        self.bounds.truncate(count);
-    }
-}
+type OffsetTest<'a> = &'a dyn Fn(&[u32]) -> u64;
 
 /// The memory that the searches of one thread share.
 #[derive(Default)]
 pub(super) struct Buffers {
-    /// By granule, the norm of its shortest row.
+    /// By granule, the norm of its shortest row. One vector of copies of the last follows.
     pub norms: Vec<f32>,
     /// By list and then band, an upper bound of the sum of the scores of that list and the later ones. Zeros follow.
     remaining_bounds: Vec<f32>,
+    /// Likewise, the cost of adding up those lists.
+    remaining_costs: Vec<u32>,
     /// By band, whether all of its rows have been considered.
     pub is_band_done: Vec<bool>,
     /// By list, the candidates whose bounds have the lists before it. The last ones have all lists.
     pub candidates: Vec<Candidates>,
+    /// Empty between two steps.
+    pub spare_candidates: Candidates,
+    codes: Vec<Lanes<u32>>,
     pub sums: BandSums,
+    pub scoring: ScoringBuffers,
 }
 
 /// The state of one ranking.
@@ -171,7 +145,7 @@ impl QueryLists<'_> {
             let ranks = iterate_bits(mask).map(|offset| reader.ranks[offset as usize]);
             if row_count * self.lists.len() * LOOKUP_COST < scan_cost {
                 ranker.look_up_rows(ranks);
-                return ranker.best_rows;
+                return ranker.best_rows.sort_rows();
             } else if selection.ranked_mask.is_empty() && row_count * RANKING_COST < scan_cost {
                 ranked_mask.resize(count_mask_words(reader.rows.len()), 0);
                 set_bits(&mut ranked_mask, ranks);
@@ -179,13 +153,12 @@ impl QueryLists<'_> {
             }
         }
         ranker.scan_lists();
-        ranker.best_rows
+        ranker.best_rows.sort_rows()
     }
 }
 
 #[inline(always)]
-pub(super) fn compute_score(idf: f32, code: usize, norm: f32) -> f32 {
-    let frequency = MAX_FREQUENCIES[code % CODE_COUNT];
+pub(super) fn compute_score(idf: f32, frequency: f32, norm: f32) -> f32 {
     idf * frequency / (frequency + norm)
 }
 
@@ -207,22 +180,38 @@ impl<'a, K: Kernels> Ranker<'a, K> {
     fn compute_bounds(&mut self) {
         let (list_count, band_count) = (self.query.lists.len(), self.band_count);
         let (base_norm, norm_per_token) = self.bm25.get_norm_coefficients();
-        let Buffers { norms, remaining_bounds, is_band_done, candidates, .. } = self.buffers;
-        norms.clear();
-        norms.extend(self.reader.min_lengths.iter().map(|&length| base_norm + norm_per_token * length as f32));
-        remaining_bounds.clear();
-        remaining_bounds.resize((list_count + 1) * band_count, 0.0);
+        let Buffers { norms, remaining_bounds, remaining_costs, is_band_done, candidates, .. } = self.buffers;
+        norms.resize(self.reader.min_lengths.len(), 0.0);
+        for (norm, &length) in norms.iter_mut().zip(self.reader.min_lengths) {
+            *norm = base_norm + norm_per_token * f32::from(length);
+        }
+        norms.extend([norms[norms.len() - 1]; LANE_COUNT]);
+        let band_norms: SmallVec<[f32; 32]> = match BAND_ROWS >> self.granule_bits {
+            1 => SmallVec::new(),
+            step => norms.iter().copied().step_by(step).take(band_count).collect(),
+        };
+        let band_norms = if band_norms.is_empty() { &norms[..] } else { &band_norms };
+        remaining_bounds.resize((list_count + 1) * band_count + LANE_COUNT, 0.0);
+        remaining_bounds[list_count * band_count..].fill(0.0);
+        remaining_costs.resize((list_count + 1) * band_count, 0);
+        remaining_costs[list_count * band_count..].fill(0);
         is_band_done.clear();
         is_band_done.resize(band_count, false);
         candidates.resize_with(candidates.len().max(list_count + 1), Candidates::default);
         candidates[..=list_count].iter_mut().for_each(|candidates| candidates.truncate(0));
         for (index, (term, list)) in self.query.lists.iter().enumerate().rev() {
             let (bounds, later_bounds) = remaining_bounds[index * band_count..].split_at_mut(band_count);
-            let (idf, norms) = (self.bm25.get_idf(*term) as f32, norms.iter().step_by(BAND_ROWS >> self.granule_bits));
-            for (((bound, later), code), &norm) in
-                bounds.iter_mut().zip(later_bounds).zip(list.iterate_max_codes()).zip(norms)
+            let idf = self.bm25.get_idf(*term) as f32;
+            let inputs = later_bounds.iter().zip(band_norms).zip(list.iterate_band_sizes());
+            for (bound, ((later_bound, &norm), (frequency, _))) in bounds.iter_mut().zip(inputs) {
+                *bound = later_bound + compute_score(idf, frequency, norm);
+            }
+            let (costs, later_costs) = remaining_costs[index * band_count..].split_at_mut(band_count);
+            for (cost, (later_cost, (_, count))) in
+                costs.iter_mut().zip(later_costs.iter().zip(list.iterate_band_sizes()))
             {
-                *bound = *later + compute_score(idf, code, norm);
+                let list_cost = if count > MAX_SPARSE_POSTINGS as u32 { DENSE_BAND_COST as u32 } else { count };
+                *cost = later_cost + list_cost + LIST_COST as u32;
             }
         }
     }
@@ -230,6 +219,7 @@ impl<'a, K: Kernels> Ranker<'a, K> {
     /// Looks up `ranks` in all lists.
     #[inline(always)]
     fn look_up_rows(&mut self, ranks: impl Iterator<Item = u32>) {
+        self.buffers.candidates[0].reserve(MAX_BATCH_LENGTH);
         for rank in ranks {
             self.buffers.candidates[0].push(rank, 0.0);
             if !self.add_pending_candidates(1) {
@@ -244,9 +234,9 @@ impl<'a, K: Kernels> Ranker<'a, K> {
         for lead in 0..self.query.lists.len() {
             self.lead = lead;
             let (idf, list) = self.get_list(lead);
-            for (band, max_code) in list.iterate_max_codes().take(self.band_count).enumerate() {
+            for (band, (_, word_count)) in list.iterate_band_sizes().enumerate() {
                 let is_needed = self.get_remaining_bound(lead, band) >= self.best_rows.threshold;
-                if !(is_needed & (max_code > 0) & !self.buffers.is_band_done[band]) {
+                if !(is_needed & (word_count > 0) & !self.buffers.is_band_done[band]) {
                     continue;
                 }
                 let admitted_count = match list.get_band(band) {
@@ -270,127 +260,144 @@ impl<'a, K: Kernels> Ranker<'a, K> {
             self.complete_candidates();
             self.batch_length = MAX_BATCH_LENGTH.min(2 * self.batch_length);
         }
-        !should_stop(10 + count * LOOKUP_COST)
+        !should_stop(20 + count * LOOKUP_COST)
     }
 
     /// Makes candidates of those of the first `count` of `words`, the lead's postings in `band`, that can reach the
     /// threshold. Returns their number, or `None` if adding up the band is faster.
     #[inline(always)]
     fn admit_postings(&mut self, band: usize, idf: f32, words: &[u16], count: usize) -> Option<usize> {
-        (0..count)
-            .step_by(WINDOW_POSTINGS)
-            .for_each(|start| prefetch(words.as_ptr().wrapping_add(start + PREFETCH_POSTINGS)));
-        let first_rank = (band * BAND_ROWS) as u32;
-        let norm = self.buffers.norms[(first_rank >> self.granule_bits) as usize];
+        let (kernels, first_rank, granule_bits) = (self.kernels, (band * BAND_ROWS) as u32, self.granule_bits);
         let required_score = self.best_rows.threshold - self.get_remaining_bound(self.lead + 1, band);
-        let mut min_code = 1;
-        for frequency in &MAX_FREQUENCIES[1..CODE_COUNT - 1] {
-            min_code += u16::from(idf * frequency < required_score * (frequency + norm));
+        let Buffers { norms, candidates, .. } = self.buffers;
+        let norms = norms[(first_rank >> granule_bits) as usize..].first_chunk().expect("a vector follows the norms");
+        let candidates = &mut candidates[self.lead + 1];
+        let earlier_count = candidates.len();
+        candidates.reserve(count);
+        for (postings, start) in words.as_chunks::<LANE_COUNT>().0.iter().zip((0..count).step_by(LANE_COUNT)) {
+            prefetch(postings.as_ptr().wrapping_add(PREFETCH_POSTINGS));
+            let postings = map_lanes(|lane| u32::from(postings[lane]));
+            let frequencies = kernels.look_up_lanes(&MAX_FREQUENCIES, postings);
+            let norms = kernels.look_up_lanes(norms, map_lanes(|lane| postings[lane] >> CODE_BITS >> granule_bits));
+            let bounds = map_lanes(|lane| compute_score(idf, frequencies[lane], norms[lane]));
+            let mask = kernels.match_values(bounds, required_score) & get_lane_mask(count - start);
+            candidates.push_lanes(kernels, map_lanes(|lane| first_rank + (postings[lane] >> CODE_BITS)), bounds, mask);
         }
-        let (mut matches, mut match_count) = ([0; MAX_SPARSE_POSTINGS / WINDOW_POSTINGS], 0);
-        let windows = words.as_chunks().0;
-        for ((matches, window), start) in matches.iter_mut().zip(windows).zip((0..count).step_by(WINDOW_POSTINGS)) {
-            let lanes = (1u64 << (count - start).min(WINDOW_POSTINGS)) - 1;
-            *matches = u64::from(self.kernels.match_codes(window, min_code)) & lanes;
-            match_count += matches.count_ones() as usize;
-        }
-        if self.prefers_accumulation(band, match_count) {
+        let admitted_count = candidates.len() - earlier_count;
+        if self.prefers_accumulation(band, admitted_count) {
+            self.buffers.candidates[self.lead + 1].truncate(earlier_count);
             return None;
         }
-        let Buffers { norms, candidates, .. } = self.buffers;
-        let (candidates, ranked_mask) = (&mut candidates[self.lead + 1], self.selection.ranked_mask);
-        let earlier_count = candidates.ranks.len();
-        for (&matches, window) in matches.iter().zip(windows).take(count.div_ceil(WINDOW_POSTINGS)) {
-            for lane in iterate_word(matches) {
-                let posting = u32::from(window[lane as usize % WINDOW_POSTINGS]);
-                let rank = first_rank + (posting >> CODE_BITS);
-                if ranked_mask.is_empty() || get_bit(ranked_mask, rank) {
-                    let norm = norms[(rank >> self.granule_bits) as usize];
-                    candidates.push(rank, compute_score(idf, (posting & CODE_MASK) as usize, norm));
-                }
-            }
-        }
-        Some(candidates.ranks.len() - earlier_count)
+        Some(admitted_count)
     }
 
-    /// Returns whether adding up the lists of `band` costs less than looking up `match_count` postings of the lead, and
-    /// those of the lists that will lead later.
+    /// Returns whether adding up the lists of `band` costs less than looking up `admitted_count` postings of the lead,
+    /// and those of the next list if it will lead.
     #[inline(always)]
-    fn prefers_accumulation(&self, band: usize, match_count: usize) -> bool {
+    fn prefers_accumulation(&self, band: usize, admitted_count: usize) -> bool {
         let later_count = self.query.lists.len() - self.lead - 1;
-        if match_count * later_count * LOOKUP_COST < BAND_COST {
+        if admitted_count * later_count * LOOKUP_COST < BAND_COST {
             return false;
         }
-        let (mut candidate_count, mut cost) = (match_count, BAND_COST);
-        for index in self.lead..self.query.lists.len() {
-            let (posting_count, list_cost) = match self.get_list(index).1.get_band(band) {
-                Band::Sparse { count, .. } => (count, count),
-                Band::Dense(_) => (MAX_SPARSE_POSTINGS, DENSE_BAND_COST),
-            };
-            cost += LIST_COST + list_cost;
-            let will_lead = index > self.lead && self.get_remaining_bound(index, band) >= self.best_rows.threshold;
-            candidate_count += if will_lead && self.best_rows.is_full() { posting_count / 2 } else { 0 };
-        }
+        let get_cost = |index| self.buffers.remaining_costs[index * self.band_count + band] as usize;
+        let will_lead =
+            self.best_rows.is_full() & (self.get_remaining_bound(self.lead + 1, band) >= self.best_rows.threshold);
+        let next_count = (get_cost(self.lead + 1) - get_cost(self.lead + 2)) * usize::from(will_lead);
         // Each list removes some candidates.
-        let lookup_count = candidate_count as f32 * (later_count as f32).sqrt();
+        let lookup_count = (admitted_count + next_count / 2) as f32 * (later_count as f32).sqrt();
         let selectivity = if self.selection.ranked_mask.is_empty() { 1.0 } else { 0.4 };
-        lookup_count * selectivity * LOOKUP_COST as f32 > cost as f32
+        lookup_count * selectivity * LOOKUP_COST as f32 > (BAND_COST + get_cost(self.lead)) as f32
     }
 
     /// Looks up the pending candidates in their remaining lists, and scores those that still reach the threshold.
-    #[inline(always)]
+    #[inline(never)]
     pub fn complete_candidates(&mut self) {
         if std::mem::take(&mut self.pending_count) > 0 {
             self.kernels.vectorize(
                 #[inline(always)]
-                || self.look_up_candidates(),
-            );
-            self.kernels.vectorize(
-                #[inline(always)]
-                || self.score_candidates(),
+                || {
+                    for index in self.lead..=self.query.lists.len() {
+                        self.retain_selected_candidates(index);
+                    }
+                    for index in self.lead..self.query.lists.len() {
+                        self.look_up_candidates(index);
+                    }
+                    self.score_candidates();
+                },
             );
         }
     }
 
+    /// Removes the candidates for the list at `index` that a restricted selection lacks.
     #[inline(always)]
-    fn look_up_candidates(&mut self) {
-        let (threshold, granule_bits, list_count) =
-            (self.best_rows.threshold, self.granule_bits, self.query.lists.len());
-        if let Some(mask) =
-            self.selection.mask.filter(|_| self.selection.is_restricted && self.selection.ranked_mask.is_empty())
-        {
-            let rows = self.reader.rows;
-            for candidates in &mut self.buffers.candidates[self.lead..=list_count] {
-                candidates.ranks.iter().for_each(|&rank| prefetch(rows.as_ptr().wrapping_add(rank as usize)));
-                candidates.retain(|rank, _| get_bit(mask, rows[rank as usize].offset));
+    fn retain_selected_candidates(&mut self, index: usize) {
+        let Buffers { candidates, spare_candidates, .. } = self.buffers;
+        let (candidates, rows, RowSelection { ranked_mask, .. }) =
+            (&mut candidates[index], self.reader.rows, self.selection);
+        let Some(mask) = self.selection.mask.filter(|_| self.selection.is_restricted && candidates.len() > 0) else {
+            return;
+        };
+        for &rank in candidates.get_ranks() {
+            match ranked_mask {
+                [] => prefetch(rows.as_ptr().wrapping_add(rank as usize)),
+                _ => prefetch(ranked_mask.as_ptr().wrapping_add(rank as usize / 64)),
             }
         }
-        for index in self.lead..list_count {
-            let (idf, list) = self.get_list(index);
-            let Buffers { norms, remaining_bounds, candidates, .. } = self.buffers;
-            let [input, output, ..] = &mut candidates[index..] else { continue };
-            if input.ranks.is_empty() {
-                continue;
-            }
-            let (norms, later_bounds) = (&norms[..], &remaining_bounds[(index + 1) * self.band_count..]);
-            let mut count = output.ranks.len();
-            output.ranks.resize(count + input.ranks.len(), 0);
-            output.bounds.resize(count + input.ranks.len(), 0.0);
-            let (ranks, bounds) = (&input.ranks[..], &input.bounds[..input.ranks.len()]);
-            let (output_ranks, output_bounds) = (&mut output.ranks[..], &mut output.bounds[..]);
-            list.look_up_codes(
-                self.kernels,
-                ranks,
-                #[inline(always)]
-                |index, code| {
-                    let rank = ranks[index];
-                    let bound = bounds[index] + compute_score(idf, code.into(), norms[(rank >> granule_bits) as usize]);
-                    (output_ranks[count], output_bounds[count]) = (rank, bound);
-                    count += usize::from(bound + later_bounds[(rank >> BAND_BITS) as usize] >= threshold);
-                },
-            );
-            output.truncate(count);
-            input.truncate(0);
+        candidates.move_to(
+            self.kernels,
+            spare_candidates,
+            #[inline(always)]
+            |ranks, _| {
+                let mut lanes = 0;
+                for &rank in ranks.iter().rev() {
+                    let is_selected = match ranked_mask {
+                        [] => rows.get(rank as usize).is_some_and(|row| get_bit(mask, row.offset)),
+                        _ => get_bit(ranked_mask, rank),
+                    };
+                    lanes = lanes << 1 | u32::from(is_selected);
+                }
+                lanes
+            },
+        );
+        std::mem::swap(candidates, spare_candidates);
+    }
+
+    /// Adds the list at `index` to the bounds of its candidates, and passes those on that still reach the threshold.
+    #[inline(always)]
+    fn look_up_candidates(&mut self, index: usize) {
+        let (kernels, threshold, granule_bits) = (self.kernels, self.best_rows.threshold, self.granule_bits);
+        let (idf, list) = self.get_list(index);
+        let Buffers { norms, remaining_bounds, candidates, codes, .. } = self.buffers;
+        let [input, output, ..] = &mut candidates[index..] else { return };
+        if input.len() == 0 {
+            return;
         }
+        codes.resize(codes.len().max(input.len().div_ceil(LANE_COUNT)), [0; LANE_COUNT]);
+        list.look_up_codes(kernels, input.get_ranks(), codes);
+        output.reserve(input.len());
+        let later_bounds = &remaining_bounds[(index + 1) * self.band_count..];
+        for (&codes, start) in codes.iter().zip((0..input.len()).step_by(LANE_COUNT)) {
+            let (ranks, bounds, mask) = input.read_lanes(start);
+            let norms = gather_values(kernels, norms, map_lanes(|lane| ranks[lane] >> granule_bits), mask);
+            let later_bounds = gather_values(kernels, later_bounds, map_lanes(|lane| ranks[lane] >> BAND_BITS), mask);
+            let frequencies = kernels.look_up_lanes(&MAX_FREQUENCIES, codes);
+            let bounds = map_lanes(|lane| bounds[lane] + compute_score(idf, frequencies[lane], norms[lane]));
+            let matches = kernels.match_values(map_lanes(|lane| bounds[lane] + later_bounds[lane]), threshold);
+            output.push_lanes(kernels, ranks, bounds, matches & mask);
+        }
+        input.truncate(0);
+    }
+}
+
+/// Returns the elements of `values` at those `indexes` that are in the lanes of `mask`, which has the first.
+#[inline(always)]
+fn gather_values(kernels: impl Kernels, values: &[f32], indexes: Lanes<u32>, mask: u32) -> Lanes<f32> {
+    // Candidates mostly ascend, so one vector usually has all of their values.
+    let distances = map_lanes(|lane| indexes[lane].wrapping_sub(indexes[0]));
+    let distant_lanes =
+        kernels.match_values(map_lanes(|lane| distances[lane].min(LANE_COUNT as u32) as i32 as f32), LANE_COUNT as f32);
+    match values[indexes[0] as usize..].first_chunk() {
+        Some(table) if distant_lanes & mask == 0 => kernels.look_up_lanes(table, distances),
+        _ => map_lanes(|lane| values[(indexes[lane] as usize).min(values.len() - 1)]),
     }
 }

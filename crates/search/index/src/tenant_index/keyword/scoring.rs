@@ -1,27 +1,27 @@
 //! Scores candidates exactly, and keeps the best.
 
-use std::cmp::Reverse;
-
 use raftsearch_blockfile::prefetch;
 use raftsearch_runtime::should_stop;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
-use super::kernels::Kernels;
+use super::candidates::{Candidates, find_cutoff};
+use super::kernels::{Kernels, LANE_COUNT, Lanes, map_lanes};
 use super::lists::MAX_EXACT_CODE;
-use super::ranker::Ranker;
+use super::ranker::{Buffers, Ranker};
+use super::{RankedRow, hash_posting};
 use crate::bitmap::{get_bit, iterate_word};
+use crate::find_tie_end;
 
 /// The rows that are scored together. [`super::RowSelection::test_offsets`] takes no more.
 const BATCH_ROWS: usize = 64;
+const BATCH_VECTORS: usize = BATCH_ROWS / LANE_COUNT;
 
-/// A row with its exact score.
-#[derive(Clone, Copy)]
-pub(crate) struct ScoredRow {
-    pub score: f64,
-    pub offset: u32,
-    pub length: u32,
-    /// The index of its first element of [`BestRows::frequencies`].
-    frequency_index: usize,
+#[derive(Default)]
+pub(super) struct ScoringBuffers {
+    /// The candidates that are scored next.
+    best_candidates: Candidates,
+    /// By query term, the frequencies of the rows of a batch.
+    frequencies: Vec<[Lanes<u32>; BATCH_VECTORS]>,
 }
 
 /// The best rows so far.
@@ -29,49 +29,71 @@ pub(crate) struct BestRows {
     pub(super) limit: usize,
     /// A row whose upper bound is below this is not among the best.
     pub(super) threshold: f32,
-    /// The score of the last of the best `limit` rows, or 0.
-    min_score: f64,
-    /// Those that reach `min_score`, and the number that did when it was computed.
-    rows: Vec<ScoredRow>,
-    selected_count: usize,
     term_count: usize,
+    /// The rows that reached the threshold when they were scored, and the frequency of each query term in each.
+    rows: Vec<RankedRow>,
     frequencies: Vec<u32>,
+    /// The exact score and the index in `rows` of those that may still be among the best, and their rounded scores.
+    scores: Vec<(f64, usize)>,
+    rounded_scores: Vec<f32>,
+    /// The length of `scores` when the threshold was computed.
+    selected_count: usize,
 }
 
 impl BestRows {
     pub(super) fn new(limit: usize, term_count: usize) -> Self {
-        let (rows, frequencies) = (Vec::with_capacity(2 * BATCH_ROWS), Vec::with_capacity(4 * BATCH_ROWS * term_count));
-        Self { limit, threshold: f32::MIN_POSITIVE, min_score: 0.0, rows, selected_count: 0, term_count, frequencies }
+        let capacity = limit.min(1000) * 3 / 2;
+        Self {
+            limit,
+            threshold: f32::MIN_POSITIVE,
+            term_count,
+            rows: Vec::with_capacity(capacity),
+            frequencies: Vec::with_capacity(capacity * term_count),
+            scores: Vec::with_capacity(capacity),
+            rounded_scores: Vec::with_capacity(capacity),
+            selected_count: 0,
+        }
     }
 
-    /// Returns the best `limit` rows and those that tie with the last of them, by descending score.
-    pub fn sort_rows(&mut self) -> Vec<ScoredRow> {
-        self.select_rows();
-        self.rows.sort_unstable_by_key(|row| Reverse(row.score.to_bits()));
-        std::mem::take(&mut self.rows)
+    /// Iterates over the score, the row and the term frequencies of each of the best rows, by descending score.
+    #[inline]
+    pub fn iterate_rows(&self) -> impl ExactSizeIterator<Item = (f64, &RankedRow, &[u32])> {
+        let get_frequencies = |index| &self.frequencies[index * self.term_count..][..self.term_count];
+        self.scores.iter().map(move |&(score, index)| (score, &self.rows[index], get_frequencies(index)))
     }
 
-    /// Returns the frequency of each query term in `row`.
-    pub fn get_frequencies(&self, row: &ScoredRow) -> &[u32] {
-        &self.frequencies[row.frequency_index..][..self.term_count]
+    /// Keeps the best `limit` rows and those that tie with the last of them.
+    pub(super) fn sort_rows(mut self) -> Self {
+        // The bits of positive scores have the order of the scores.
+        self.scores.sort_unstable_by_key(|(score, _)| !score.to_bits());
+        self.scores.truncate(find_tie_end(&self.scores, self.limit, |&(score, _)| score));
+        self
     }
 
     #[inline(always)]
     pub(super) fn is_full(&self) -> bool {
-        self.min_score > 0.0
+        self.selected_count > 0
     }
 
-    fn select_rows(&mut self) {
-        if self.rows.len() >= self.limit.max(self.selected_count + 1) {
-            // The bits of positive scores have the order of the scores.
-            self.min_score =
-                self.rows.select_nth_unstable_by_key(self.limit - 1, |row| Reverse(row.score.to_bits())).1.score;
-            self.rows.retain(|row| row.score >= self.min_score);
-            self.selected_count = self.rows.len();
-            // The margin covers the rounding errors of bounds in `f32`.
-            let margin = (self.term_count + 16) as f32 * 4.0 * f32::EPSILON;
-            self.threshold = self.threshold.max(self.min_score as f32 * (1.0 - margin));
+    #[inline(always)]
+    fn raise_threshold(&mut self, kernels: impl Kernels) {
+        // Selecting among many tied rows after every batch would take quadratic time.
+        let new_count = self.scores.len() - self.selected_count;
+        if self.scores.len() < self.limit || new_count <= self.selected_count.saturating_sub(self.limit) / 4 {
+            return;
         }
+        // The margin covers the rounding errors of bounds in `f32`.
+        let margin = (self.term_count + 16) as f32 * 4.0 * f32::EPSILON;
+        self.threshold = self.threshold.max(find_cutoff(kernels, &self.rounded_scores, self.limit) * (1.0 - margin));
+        let (scores, rounded_scores, mut count) = (&mut self.scores[..], &mut self.rounded_scores[..], 0);
+        for index in 0..scores.len() {
+            let (score, rounded_score) = (scores[index], rounded_scores[index]);
+            (scores[count], rounded_scores[count]) = (score, rounded_score);
+            count += usize::from(rounded_score >= self.threshold);
+        }
+        self.scores.truncate(count);
+        self.rounded_scores.truncate(count);
+        self.selected_count = count;
     }
 }
 
@@ -79,80 +101,114 @@ impl<K: Kernels> Ranker<'_, K> {
     /// Scores the candidates that have been looked up in all lists, those with the highest bounds first.
     #[inline(always)]
     pub fn score_candidates(&mut self) {
-        let candidates = &mut self.buffers.candidates[self.query.lists.len()];
-        let create_key = |(&rank, bound): (&u32, &f32)| u64::from(!bound.to_bits()) << 32 | u64::from(rank);
-        let mut keys: Vec<_> = candidates.ranks.iter().zip(&candidates.bounds).map(create_key).collect();
-        candidates.truncate(0);
-        let mut length = self.best_rows.limit.clamp(12, 1 << 24) * 5 / 4;
-        loop {
-            let threshold = self.best_rows.threshold;
-            keys.retain(|key| f32::from_bits(!(key >> 32) as u32) >= threshold);
-            if keys.is_empty() || should_stop(length.min(keys.len()) * 20 * self.query.lists.len()) {
-                return;
+        let (kernels, list_count) = (self.kernels, self.query.lists.len());
+        let mut length = self.best_rows.limit.clamp(12, 1 << 24) * 9 / 8;
+        while self.buffers.candidates[list_count].len() > 0 {
+            let Buffers { candidates, spare_candidates, scoring, .. } = self.buffers;
+            let (candidates, mut best_candidates) =
+                (&mut candidates[list_count], std::mem::take(&mut scoring.best_candidates));
+            let (threshold, mut cutoff) = (self.best_rows.threshold, self.best_rows.threshold);
+            if candidates.len() > length + length / 4 {
+                cutoff = cutoff.max(find_cutoff(kernels, candidates.get_bounds(), length));
             }
-            if keys.len() > length + length / 4 {
-                keys.select_nth_unstable(length);
-            } else {
-                length = keys.len();
+            best_candidates.truncate(0);
+            best_candidates.reserve(candidates.len());
+            spare_candidates.reserve(candidates.len());
+            for start in (0..candidates.len()).step_by(LANE_COUNT) {
+                let (ranks, bounds, mask) = candidates.read_lanes(start);
+                let (best_lanes, lanes) =
+                    (kernels.match_values(bounds, cutoff), kernels.match_values(bounds, threshold));
+                best_candidates.push_lanes(kernels, ranks, bounds, mask & best_lanes);
+                spare_candidates.push_lanes(kernels, ranks, bounds, mask & lanes & !best_lanes);
             }
-            for keys in keys[..length].chunks(BATCH_ROWS) {
-                self.score_rows(&keys.iter().map(|&key| key as u32).collect::<SmallVec<[_; BATCH_ROWS]>>());
+            candidates.truncate(0);
+            std::mem::swap(candidates, spare_candidates);
+            for ranks in best_candidates.get_ranks().chunks(BATCH_ROWS) {
+                if !should_stop(ranks.len() * 20 * list_count) {
+                    self.score_rows(ranks);
+                }
             }
-            // Selecting among many tied rows after every batch would take quadratic time.
-            let BestRows { ref rows, selected_count, limit, .. } = self.best_rows;
-            if rows.len() - selected_count > selected_count.saturating_sub(limit) / 4 {
-                self.best_rows.select_rows();
-            }
-            keys.drain(..length);
+            self.buffers.scoring.best_candidates = best_candidates;
+            self.best_rows.raise_threshold(kernels);
             length *= 2;
         }
     }
 
-    /// Adds those of `ranks` to the best rows that are selected, reach the score of the last, and lack the lists before
-    /// the lead.
+    /// Adds those of `ranks` to the best rows that are selected, reach the threshold, and lack the lists before the lead.
     #[inline(always)]
     fn score_rows(&mut self, ranks: &[u32]) {
-        let (reader, term_count) = (self.reader, self.query.term_count);
+        let (kernels, reader, term_count) = (self.kernels, self.reader, self.query.term_count);
         ranks.iter().for_each(|&rank| prefetch(reader.rows.as_ptr().wrapping_add(rank as usize)));
-        let mut frequencies: SmallVec<[u32; 6 * BATCH_ROWS]> = smallvec![0; ranks.len() * term_count];
-        let (frequencies, mut considered_rows) = (&mut frequencies[..], 0u64);
-        for (list_index, (term, list)) in self.query.lists.iter().enumerate() {
-            list.look_up_codes(
-                self.kernels,
-                ranks,
-                #[inline(always)]
-                |index, code| {
-                    frequencies[index * term_count + term] = code.into();
-                    considered_rows |= u64::from((code > 0) & (list_index < self.lead)) << index;
-                },
-            );
+        let new_rows = self.read_frequencies(ranks);
+        let frequencies = &self.buffers.scoring.frequencies[..term_count];
+        let (mut scores, mut matches) = ([[0.0; LANE_COUNT]; BATCH_VECTORS], 0);
+        for (index, (ranks, scores)) in ranks.chunks(LANE_COUNT).zip(&mut scores).enumerate() {
+            let mut lengths = [0; LANE_COUNT];
+            for (length, &rank) in lengths.iter_mut().zip(ranks) {
+                let row = &reader.rows[rank as usize];
+                *length = row.length;
+                prefetch(self.selection.mask.unwrap_or_default().as_ptr().wrapping_add(row.offset as usize / 64));
+            }
+            *scores = self.bm25.score_documents(frequencies.iter().map(|term| &term[index]).enumerate(), &lengths);
+            let lanes = kernels.match_values(map_lanes(|lane| scores[lane] as f32), self.best_rows.threshold);
+            matches |= u64::from(lanes) << (index * LANE_COUNT);
         }
+        let get_row = |index: u32| &reader.rows[ranks[index as usize] as usize];
+        matches &= new_rows;
         if let Some(mask) = self.selection.mask {
-            ranks.iter().for_each(|&rank| {
-                prefetch(mask.as_ptr().wrapping_add(reader.rows[rank as usize].offset as usize / 64))
-            });
-        }
-        let mut rows = SmallVec::<[ScoredRow; BATCH_ROWS]>::new();
-        for index in iterate_word(!considered_rows & u64::MAX >> (BATCH_ROWS - ranks.len())).map(|bit| bit as usize) {
-            let (rank, frequencies) = (ranks[index], &mut frequencies[index * term_count..][..term_count]);
-            for (term, list) in &self.query.lists {
-                if frequencies[*term] > MAX_EXACT_CODE.into() {
-                    frequencies[*term] =
-                        reader.index.high_frequencies.get(&(list.reference, rank)).copied().unwrap_or(0);
-                }
-            }
-            let super::RankedRow { offset, length } = reader.rows[rank as usize];
-            let score = self.bm25.score(frequencies, length);
-            if score >= self.best_rows.min_score && score > 0.0 {
-                rows.push(ScoredRow { score, offset, length, frequency_index: index * term_count });
+            for index in iterate_word(matches) {
+                matches ^= u64::from(!get_bit(mask, get_row(index).offset)) << index;
             }
         }
-        rows.retain(|row| self.selection.mask.is_none_or(|mask| get_bit(mask, row.offset)));
-        let offsets: SmallVec<[u32; BATCH_ROWS]> = rows.iter().map(|row| row.offset).collect();
-        let selected_rows = (self.selection.test_offsets)(&offsets);
-        for (_, row) in rows.iter().enumerate().filter(|(index, _)| selected_rows >> index & 1 != 0) {
-            self.best_rows.rows.push(ScoredRow { frequency_index: self.best_rows.frequencies.len(), ..*row });
-            self.best_rows.frequencies.extend_from_slice(&frequencies[row.frequency_index..][..term_count]);
+        let mut selected_rows = u64::MAX;
+        if let Some(test_offsets) = self.selection.test_offsets {
+            let offsets: SmallVec<[_; BATCH_ROWS]> = iterate_word(matches).map(|index| get_row(index).offset).collect();
+            selected_rows = test_offsets(&offsets);
+        }
+        let best_rows = &mut self.best_rows;
+        for (_, index) in iterate_word(matches).enumerate().filter(|(position, _)| selected_rows >> position & 1 != 0) {
+            let score = scores.as_flattened()[index as usize];
+            best_rows.scores.push((score, best_rows.rows.len()));
+            best_rows.rounded_scores.push(score as f32);
+            best_rows.rows.push(*get_row(index));
+            best_rows.frequencies.extend(frequencies.iter().map(|term| term.as_flattened()[index as usize]));
         }
     }
+
+    /// Fills [`ScoringBuffers::frequencies`]. Returns one bit for each of `ranks` that lacks the lists before the lead.
+    #[inline(always)]
+    fn read_frequencies(&mut self, ranks: &[u32]) -> u64 {
+        let (kernels, table) = (self.kernels, self.reader.high_frequencies);
+        let frequencies = &mut self.buffers.scoring.frequencies;
+        frequencies.clear();
+        frequencies.resize(self.query.term_count, Default::default());
+        let mut new_rows = u64::MAX >> (BATCH_ROWS - ranks.len());
+        let mut inexact_codes = SmallVec::<[(usize, usize, u64); BATCH_ROWS]>::new();
+        for (list_index, (term, list)) in self.query.lists.iter().enumerate() {
+            list.look_up_codes(kernels, ranks, &mut frequencies[*term]);
+            if list_index < self.lead {
+                new_rows &= !match_codes(kernels, &frequencies[*term], 1);
+            }
+            for index in iterate_word(match_codes(kernels, &frequencies[*term], MAX_EXACT_CODE + 1) & new_rows) {
+                let hash = hash_posting(list.reference, ranks[index as usize]);
+                table.prefetch_entry(hash);
+                inexact_codes.push((*term, index as usize, hash));
+            }
+        }
+        for (term, index, hash) in inexact_codes {
+            frequencies[term].as_flattened_mut()[index] = table.find_value(hash).unwrap_or(0);
+        }
+        new_rows
+    }
+}
+
+/// Returns one bit for each of `codes` that is at least `min_code`.
+#[inline(always)]
+fn match_codes(kernels: impl Kernels, codes: &[Lanes<u32>; BATCH_VECTORS], min_code: u8) -> u64 {
+    let mut rows = 0;
+    for codes in codes.iter().rev() {
+        let lanes = kernels.match_values(map_lanes(|lane| codes[lane] as i32 as f32), min_code.into());
+        rows = rows << LANE_COUNT | u64::from(lanes);
+    }
+    rows
 }

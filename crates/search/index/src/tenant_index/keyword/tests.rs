@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use super::build::Encoder;
 use super::{KeywordIndex, MAX_TERMS, RankedRow, RowSelection};
 use crate::bitmap::{create_mask, get_bit};
+use crate::segment::format::InlineString;
 use crate::{Bm25, Statistics};
 
 const TERM_COUNT: usize = 60;
@@ -44,7 +45,10 @@ impl Corpus {
     }
 
     fn build_index(&self) -> KeywordIndex {
-        let rows = (0..).zip(&self.lengths).map(|(offset, &length)| RankedRow { offset, length }).collect();
+        let rows = (0..)
+            .zip(&self.lengths)
+            .map(|(offset, &length)| RankedRow { offset, length, id: InlineString::new("") })
+            .collect();
         // Another tenant precedes this one.
         let mut words = vec![u32::MAX; 7];
         let mut encoder = Encoder::new(rows, self.lengths.len() as u32, &mut words);
@@ -92,7 +96,7 @@ fn check_ranking(random: &mut StdRng, corpus: &Corpus, index: &KeywordIndex) {
         mask: (density < 1.0).then_some(&mask[..]),
         ranked_mask: &ranked_mask,
         is_restricted: random.random_bool(0.8),
-        test_offsets: &test_offsets,
+        test_offsets: Some(&test_offsets),
     };
 
     let score_row =
@@ -106,10 +110,13 @@ fn check_ranking(random: &mut StdRng, corpus: &Corpus, index: &KeywordIndex) {
     let (reader, hashes) = (index.open_reader().unwrap(), Vec::from_iter(terms.iter().copied().map(get_term_hash)));
     let lists = reader.read_lists(&reader.find_references(&hashes));
     for instruction_set in InstructionSet::iterate_supported() {
-        let mut best_rows = lists.rank_rows(instruction_set, &bm25, selection, limit);
-        let rows = best_rows.sort_rows();
-        assert!(rows.iter().all(|row| best_rows.get_frequencies(row) == corpus.get_frequencies(&terms, row.offset)));
-        let mut actual = rows.iter().map(|row| (row.score, row.offset)).collect();
+        let best_rows = lists.rank_rows(instruction_set, &bm25, selection, limit);
+        let mut actual = Vec::new();
+        for (score, row, frequencies) in best_rows.iterate_rows() {
+            assert_eq!(frequencies, corpus.get_frequencies(&terms, row.offset));
+            actual.push((score, row.offset));
+        }
+        assert!(actual.is_sorted_by(|left, right| left.0 >= right.0));
         sort_rows(&mut actual);
         assert!(actual == expected, "{instruction_set}, {row_count} rows, terms {terms:?}, limit {limit}");
     }

@@ -2,11 +2,11 @@
 #![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
-use std::mem::transmute;
 
+use bytemuck::cast;
 use raftsearch_vector::InstructionSet;
 
-use super::{DenseLine, Kernels, LINE_ROWS, Weights, Window};
+use super::{DenseLine, Kernels, LINE_ROWS, Lanes, Weights, Window};
 
 #[derive(Clone, Copy)]
 pub(in crate::tenant_index::keyword) struct Avx512(());
@@ -30,39 +30,44 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn match_row(self, window: &Window, row: u16) -> u32 {
-        // SAFETY: as above, and the window has 64 bytes.
-        unsafe {
-            let rows = _mm512_srli_epi16::<4>(_mm512_loadu_si512(window.as_ptr().cast()));
-            _mm512_cmpeq_epi16_mask(rows, _mm512_set1_epi16(row as i16))
-        }
+    fn match_rows(self, window: &Window, row: u16) -> u32 {
+        // SAFETY: as above.
+        unsafe { _mm512_cmpge_epu16_mask(cast(*window), _mm512_set1_epi16((row << 4) as i16)) }
     }
 
     #[inline(always)]
-    fn match_codes(self, window: &Window, min_code: u16) -> u32 {
+    fn match_values(self, values: Lanes<f32>, minimum: f32) -> u32 {
         // SAFETY: as above.
-        unsafe {
-            let codes = _mm512_and_si512(_mm512_loadu_si512(window.as_ptr().cast()), _mm512_set1_epi16(15));
-            _mm512_cmpge_epu16_mask(codes, _mm512_set1_epi16(min_code as i16))
-        }
+        unsafe { _mm512_cmp_ps_mask::<_CMP_GE_OQ>(cast(values), _mm512_set1_ps(minimum)).into() }
+    }
+
+    #[inline(always)]
+    fn look_up_lanes(self, table: &Lanes<f32>, indexes: Lanes<u32>) -> Lanes<f32> {
+        // SAFETY: as above.
+        unsafe { cast(_mm512_permutexvar_ps(cast(indexes), cast(*table))) }
+    }
+
+    #[inline(always)]
+    fn compress_lanes(self, values: Lanes<u32>, mask: u32, output: &mut Lanes<u32>) {
+        // SAFETY: as above.
+        *output = unsafe { cast(_mm512_mask_compress_epi32(cast(values), mask as u16, cast(values))) };
     }
 
     #[inline(always)]
     fn add_weights(self, sums: &mut [u8; LINE_ROWS], line: &DenseLine, weights: &Weights) {
-        // SAFETY: the CPU has the target features, and any bits are valid for the transmuted types.
+        // SAFETY: as above.
         unsafe {
-            let (weights, line) =
-                (_mm512_broadcast_i32x4(bytemuck::cast(*weights)), transmute::<DenseLine, __m512i>(*line));
+            let (weights, line) = (_mm512_broadcast_i32x4(cast(*weights)), cast(*line));
             for (sums, codes) in sums.as_chunks_mut::<64>().0.iter_mut().zip([line, _mm512_srli_epi16::<4>(line)]) {
                 let added = _mm512_shuffle_epi8(weights, _mm512_and_si512(codes, _mm512_set1_epi8(15)));
-                *sums = transmute::<__m512i, [u8; 64]>(_mm512_adds_epu8(transmute::<[u8; 64], __m512i>(*sums), added));
+                *sums = cast(_mm512_adds_epu8(cast(*sums), added));
             }
         }
     }
 
     #[inline(always)]
     fn match_bytes(self, bytes: &[u8; 64], minimum: u8) -> u64 {
-        // SAFETY: the CPU has the target features, and `bytes` has 64.
-        unsafe { _mm512_cmpge_epu8_mask(_mm512_loadu_si512(bytes.as_ptr().cast()), _mm512_set1_epi8(minimum as i8)) }
+        // SAFETY: as above.
+        unsafe { _mm512_cmpge_epu8_mask(cast(*bytes), _mm512_set1_epi8(minimum as i8)) }
     }
 }

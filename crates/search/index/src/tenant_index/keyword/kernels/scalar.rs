@@ -1,7 +1,7 @@
 //! The reference kernels, in portable code.
 
-use super::{DenseLine, Kernels, LINE_ROWS, Weights, Window};
-use crate::tenant_index::keyword::lists::{CODE_BITS, CODE_MASK, read_dense_code};
+use super::{DenseLine, Kernels, LANE_COUNT, LINE_ROWS, Lanes, Weights, Window, map_lanes};
+use crate::tenant_index::keyword::lists::{CODE_BITS, read_dense_code};
 
 #[derive(Clone, Copy)]
 pub(in crate::tenant_index::keyword) struct Scalar;
@@ -18,13 +18,27 @@ impl Kernels for Scalar {
     }
 
     #[inline(always)]
-    fn match_row(self, window: &Window, row: u16) -> u32 {
-        collect_bits(window, |posting| posting >> CODE_BITS == row) as u32
+    fn match_rows(self, window: &Window, row: u16) -> u32 {
+        collect_bits(window, |posting| posting >> CODE_BITS >= row) as u32
     }
 
     #[inline(always)]
-    fn match_codes(self, window: &Window, min_code: u16) -> u32 {
-        collect_bits(window, |posting| posting & CODE_MASK as u16 >= min_code) as u32
+    fn match_values(self, values: Lanes<f32>, minimum: f32) -> u32 {
+        collect_bits(&values, |value| value >= minimum) as u32
+    }
+
+    #[inline(always)]
+    fn look_up_lanes(self, table: &Lanes<f32>, indexes: Lanes<u32>) -> Lanes<f32> {
+        map_lanes(|lane| table[indexes[lane] as usize % LANE_COUNT])
+    }
+
+    #[inline(always)]
+    fn compress_lanes(self, values: Lanes<u32>, mask: u32, output: &mut Lanes<u32>) {
+        let mut count = 0;
+        for (lane, value) in values.into_iter().enumerate() {
+            output[count % LANE_COUNT] = value;
+            count += (mask >> lane & 1) as usize;
+        }
     }
 
     #[inline(always)]
