@@ -292,7 +292,7 @@ impl<'a, K: Kernels> Ranker<'a, K> {
     }
 
     /// Returns whether adding up the lists of `band` costs less than looking up `admitted_count` postings of the lead,
-    /// and those of the next list if it will lead.
+    /// and those of the lists that will lead later.
     #[inline(always)]
     fn prefers_accumulation(&self, band: usize, admitted_count: usize) -> bool {
         let later_count = self.query.lists.len() - self.lead - 1;
@@ -300,9 +300,9 @@ impl<'a, K: Kernels> Ranker<'a, K> {
             return false;
         }
         let get_cost = |index| self.buffers.remaining_costs[index * self.band_count + band] as usize;
-        let will_lead =
-            self.best_rows.is_full() & (self.get_remaining_bound(self.lead + 1, band) >= self.best_rows.threshold);
-        let next_count = (get_cost(self.lead + 1) - get_cost(self.lead + 2)) * usize::from(will_lead);
+        let will_lead = |&index: &usize| self.get_remaining_bound(index, band) >= self.best_rows.threshold;
+        let later_leads = (self.lead + 1..).take_while(|_| self.best_rows.is_full()).take_while(will_lead);
+        let next_count = get_cost(self.lead + 1) - get_cost(self.lead + 1 + later_leads.count());
         // Each list removes some candidates.
         let lookup_count = (admitted_count + next_count / 2) as f32 * (later_count as f32).sqrt();
         let selectivity = if self.selection.ranked_mask.is_empty() { 1.0 } else { 0.4 };
