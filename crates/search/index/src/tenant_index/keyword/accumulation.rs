@@ -3,8 +3,8 @@
 use raftsearch_blockfile::prefetch;
 use raftsearch_runtime::should_stop;
 
-use super::kernels::{Kernels, Weights};
-use super::lists::{BAND_ROWS, Band, CODE_BITS, CODE_COUNT, CODE_MASK, LINE_ROWS, MAX_FREQUENCIES, WINDOW_POSTINGS};
+use super::kernels::{Kernels, Weights, map_lanes};
+use super::lists::{BAND_ROWS, Band, CODE_BITS, CODE_COUNT, LINE_ROWS, MAX_FREQUENCIES, WINDOW_POSTINGS};
 use super::ranker::{DENSE_BAND_COST, LOOKUP_COST, Ranker, compute_score};
 use crate::bitmap::iterate_word;
 
@@ -34,16 +34,37 @@ impl Default for BandSums {
 
 /// Returns the score of each code in units of `1 / scale`, rounded up. `scaled_idf` is the IDF times `scale`.
 #[inline(always)]
-fn compute_weights(scaled_idf: f32, norm: f32) -> Weights {
-    /// The low bits of a sum with this are the other summand, rounded to the nearest integer.
-    const ROUNDING_SUMMAND: f32 = (1 << 23) as f32;
-    let mut weights = [0; CODE_COUNT];
-    for (code, weight) in weights.iter_mut().enumerate() {
-        let score = compute_score(scaled_idf, MAX_FREQUENCIES[code], norm) + 0.501;
-        *weight = ((if score < 255.0 { score } else { 255.0 }) + ROUNDING_SUMMAND).to_bits() as u8;
+fn compute_weights(kernels: impl Kernels, scaled_idf: f32, norm: f32) -> Weights {
+    kernels.round_up(map_lanes(|code| compute_score(scaled_idf, MAX_FREQUENCIES[code], norm)))
+}
+
+/// Adds the weights of `postings` to the sums of `line_count` lines. `get_weights` returns the table of a row.
+#[inline(always)]
+fn add_postings<'t>(
+    kernels: impl Kernels,
+    sums: &mut [u8; BAND_ROWS],
+    postings: Band<'_>,
+    line_count: usize,
+    get_weights: impl Fn(usize) -> &'t Weights,
+) {
+    // The same list is likely to be added up in the next band.
+    match postings {
+        Band::Sparse { words, count } => {
+            for start in (0..count).step_by(WINDOW_POSTINGS) {
+                prefetch(words.as_ptr().wrapping_add(count + WINDOW_POSTINGS + start));
+            }
+            for posting in words[..count].iter().copied().map(usize::from) {
+                let row = posting >> CODE_BITS;
+                sums[row] = sums[row].saturating_add(get_weights(row)[posting % CODE_COUNT]);
+            }
+        }
+        Band::Dense(lines) => {
+            for (index, (sums, line)) in sums.as_chunks_mut().0.iter_mut().zip(&lines[..line_count]).enumerate() {
+                prefetch(std::ptr::from_ref(line).wrapping_add(BAND_LINES));
+                kernels.add_weights(sums, line, get_weights(index * LINE_ROWS));
+            }
+        }
     }
-    weights[0] = 0;
-    weights
 }
 
 impl<K: Kernels> Ranker<'_, K> {
@@ -105,32 +126,17 @@ impl<K: Kernels> Ranker<'_, K> {
                     return (index, match_count);
                 }
             }
+            if table_count == 1 {
+                let weights = compute_weights(self.kernels, idf * scale, get_norm(self, 0));
+                add_postings(self.kernels, &mut self.buffers.sums.sums, postings, line_count, |_| &weights);
+                continue;
+            }
             for table in 0..(line_count * LINE_ROWS).div_ceil(1 << table_bits) {
-                self.buffers.sums.tables[table % BAND_LINES] =
-                    compute_weights(idf * scale, get_norm(self, table << table_bits));
+                let norm = get_norm(self, table << table_bits);
+                self.buffers.sums.tables[table % BAND_LINES] = compute_weights(self.kernels, idf * scale, norm);
             }
-            let BandSums { sums, tables, .. } = &mut self.buffers.sums;
-            // The same list is likely to be added up in the next band.
-            match postings {
-                Band::Sparse { words, count } => {
-                    for start in (0..count).step_by(WINDOW_POSTINGS) {
-                        prefetch(words.as_ptr().wrapping_add(count + WINDOW_POSTINGS + start));
-                    }
-                    for &posting in &words[..count] {
-                        let (row, code) =
-                            (usize::from(posting >> CODE_BITS), (u32::from(posting) & CODE_MASK) as usize);
-                        sums[row] = sums[row].saturating_add(tables[(row >> table_bits) % BAND_LINES][code]);
-                    }
-                }
-                Band::Dense(lines) => {
-                    for (index, (sums, line)) in
-                        sums.as_chunks_mut().0.iter_mut().zip(lines).take(line_count).enumerate()
-                    {
-                        prefetch(std::ptr::from_ref(line).wrapping_add(BAND_LINES));
-                        self.kernels.add_weights(sums, line, &tables[((index * LINE_ROWS) >> table_bits) % BAND_LINES]);
-                    }
-                }
-            }
+            let BandSums { ref mut sums, ref tables, .. } = self.buffers.sums;
+            add_postings(self.kernels, sums, postings, line_count, |row| &tables[(row >> table_bits) % BAND_LINES]);
         }
         (list_count, self.match_sums(band, self.compute_cutoff(band, scale, list_count).max(1)))
     }

@@ -26,11 +26,11 @@ const MAX_BATCH_LENGTH: usize = 512;
 const PREFETCH_POSTINGS: usize = 384;
 
 /// The time of looking up one row in a list. The unit of all costs is the time of adding up one sparse posting.
-pub(super) const LOOKUP_COST: usize = 6;
+pub(super) const LOOKUP_COST: usize = 10;
 /// The time of adding up a dense band, of starting to add up a list, and of the other passes over a band's sums.
 pub(super) const DENSE_BAND_COST: usize = 130;
 const LIST_COST: usize = 25;
-const BAND_COST: usize = 150;
+const BAND_COST: usize = 250;
 /// The time of moving one row of a mask to its rank.
 const RANKING_COST: usize = 4;
 

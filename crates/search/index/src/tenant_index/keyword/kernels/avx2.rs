@@ -97,6 +97,19 @@ impl Kernels for Avx2 {
     }
 
     #[inline(always)]
+    fn round_up(self, scores: Lanes<f32>) -> Weights {
+        let [low, high]: [__m256; 2] = cast(scores);
+        // SAFETY: as above.
+        unsafe {
+            let maximum = _mm256_set1_ps(u8::MAX.into());
+            let low = _mm256_cvtps_epi32(_mm256_ceil_ps(_mm256_min_ps(low, maximum)));
+            let high = _mm256_cvtps_epi32(_mm256_ceil_ps(_mm256_min_ps(high, maximum)));
+            let words = _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packs_epi32(low, high));
+            cast(_mm_packus_epi16(_mm256_castsi256_si128(words), _mm256_extracti128_si256::<1>(words)))
+        }
+    }
+
+    #[inline(always)]
     fn add_weights(self, sums: &mut [u8; LINE_ROWS], line: &DenseLine, weights: &Weights) {
         let [first, second]: [__m256i; 2] = cast(*line);
         // SAFETY: as above.

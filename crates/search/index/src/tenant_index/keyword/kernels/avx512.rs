@@ -54,6 +54,15 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
+    fn round_up(self, scores: Lanes<f32>) -> Weights {
+        // SAFETY: as above.
+        unsafe {
+            let integers = _mm512_cvt_roundps_epu32::<{ _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC }>(cast(scores));
+            cast(_mm512_cvtusepi32_epi8(integers))
+        }
+    }
+
+    #[inline(always)]
     fn add_weights(self, sums: &mut [u8; LINE_ROWS], line: &DenseLine, weights: &Weights) {
         // SAFETY: as above.
         unsafe {

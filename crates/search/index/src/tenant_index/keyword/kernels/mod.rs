@@ -53,6 +53,9 @@ pub(super) trait Kernels: Copy {
     /// Writes the `values` in the lanes of `mask` to the start of `output`. Its other elements become arbitrary.
     fn compress_lanes(self, values: Lanes<u32>, mask: u32, output: &mut Lanes<u32>);
 
+    /// Rounds `scores`, which are not negative, up to bytes. A byte saturates.
+    fn round_up(self, scores: Lanes<f32>) -> Weights;
+
     /// Adds to each of `sums` the weight of its row's frequency code in `line`. A sum saturates.
     fn add_weights(self, sums: &mut [u8; LINE_ROWS], line: &DenseLine, weights: &Weights);
 
@@ -90,7 +93,7 @@ mod tests {
         fn kernels_equal_the_reference(
             window: Window,
             lane in 0..32usize,
-            values in prop::array::uniform16(0.0..9.0f32),
+            values in prop::array::uniform16(0.0..300.0f32),
             indexes: Lanes<u32>,
             mask: u16,
             sums: [u8; LINE_ROWS],
@@ -104,6 +107,7 @@ mod tests {
                     prop_assert_eq!(kernels.match_rows(&window, row), Scalar.match_rows(&window, row));
                     let value = values[lane % LANE_COUNT];
                     prop_assert_eq!(kernels.match_values(values, value), Scalar.match_values(values, value));
+                    prop_assert_eq!(kernels.round_up(values), Scalar.round_up(values));
                     prop_assert_eq!(kernels.look_up_lanes(&values, indexes), Scalar.look_up_lanes(&values, indexes));
                     let (mut actual, mut expected, count) = ([0; _], [0; _], mask.count_ones() as usize);
                     kernels.compress_lanes(indexes, mask.into(), &mut actual);

@@ -42,6 +42,11 @@ impl Kernels for Scalar {
     }
 
     #[inline(always)]
+    fn round_up(self, scores: Lanes<f32>) -> Weights {
+        map_lanes(|lane| scores[lane].ceil() as u8)
+    }
+
+    #[inline(always)]
     fn add_weights(self, sums: &mut [u8; LINE_ROWS], line: &DenseLine, weights: &Weights) {
         for (row, sum) in sums.iter_mut().enumerate() {
             *sum = sum.saturating_add(weights[usize::from(read_dense_code(line, row))]);
