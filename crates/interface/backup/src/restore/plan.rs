@@ -1,13 +1,13 @@
 //! Selects the backup and the collections of a restore, and describes its job to the cluster.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use raftsearch_client::Client;
 use raftsearch_client::model::{
-    CollectionRequest, CollectionSettings, Document, ErrorCode, FormatVersion, RestoreJobStatus, RestoreRequest,
-    RestoreSelection, RestoreTargetRequest, RestoreTargetState, Routing, get_epoch,
+    CollectionRequest, CollectionSettings, Document, ErrorCode, RestoreJobStatus, RestoreRequest, RestoreSelection,
+    RestoreTargetRequest, RestoreTargetState, Routing, get_epoch,
 };
 use raftsearch_routing::TenantSizes;
 
@@ -93,32 +93,31 @@ impl Plan {
         Ok(Self { backup_id, collections, dropped_names, filter, unfinished_job_id: job.map(|job| job.id.clone()) })
     }
 
-    /// Returns the request that begins a job. Fails if a collection exists that `options` may not write to.
+    /// Returns the request that begins a job, and the names of its collections that exist. Fails if a collection exists that `options` may not write to.
     pub async fn create_request(
         &self,
         client: &Client,
         repository: &Repository,
         options: &RestoreOptions,
-    ) -> Result<RestoreRequest> {
+    ) -> Result<(RestoreRequest, BTreeSet<String>)> {
         let node_count = match client.get_nodes().await {
             Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => u32::MAX,
             result => result?.len() as u32,
         };
         let may_set_aliases = list_aliases(client).await?.is_some();
         let is_partial = options.tenant.is_some() || !options.excluded_tenants.is_empty();
-        let mut collections = BTreeMap::new();
+        let (mut collections, mut existing_names) = (BTreeMap::new(), BTreeSet::new());
         for (name, backup) in &self.collections {
             let existing = find_collection(client, name).await?;
             if let Some(existing) = &existing {
+                existing_names.insert(name.clone());
                 let result = check_merge(&existing.settings, &backup.settings, options);
                 result.with_context(|| format!("cannot restore collection \"{name}\""))?;
             }
             let object_names = Vec::from_iter(backup.iter_objects().map(|object| &object.name));
             let content = (object_names, &self.filter.tenant, self.filter.excluded_tenants.list_digests());
             let mut settings = create_collection_request(backup, options, node_count);
-            // Release 0.4.0 refuses this field.
-            settings.initial_shards = (options.shards.is_none() && client.has_seen_version(FormatVersion::V5))
-                .then(|| backup.get_initial_shard_count());
+            settings.initial_shards = options.shards.is_none().then(|| backup.get_initial_shard_count());
             if settings.routing == Routing::Tenant && existing.is_none() {
                 settings.check().with_context(|| format!("cannot restore collection \"{name}\""))?;
                 // A damaged collection gets equal ranges. Writing it reports the damage, and stops no other collection.
@@ -136,7 +135,8 @@ impl Plan {
             collections.insert(name.clone(), target);
         }
         let (backup, selection) = (self.backup_id.clone(), options.create_selection());
-        Ok(RestoreRequest { backup, selection, collections, may_merge: options.may_merge, replaces: None })
+        let request = RestoreRequest { backup, selection, collections, may_merge: options.may_merge, replaces: None };
+        Ok((request, existing_names))
     }
 
     /// Reads all of `backup`, and counts the documents that the restore writes.
