@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use raftsearch_blockfile::Corruption;
 use raftsearch_columns::CompiledFilter;
 use raftsearch_runtime::{MemoryBudget, MemoryUse, Reservation, should_stop};
-use raftsearch_vector::RowLanes;
+use raftsearch_vector::TenantVectors;
 
 use super::Part;
 use super::keyword::RowRanks;
@@ -52,7 +52,7 @@ pub(crate) struct StoredMask {
     pub words: Vec<u64>,
     /// With a filter, the rows whose stored metadata matches it.
     pub column_words: Vec<u64>,
-    /// With a filter, a superset of `words` in the order of the index's lists. See [`RowLanes`].
+    /// With a filter, a superset of `words` in the order of the lanes. See [`TenantVectors::count_lane_words`].
     pub lanes: Vec<u32>,
     /// With a filter, a superset of `words` in the order of the keyword index, if there is one.
     pub ranked_words: Vec<u64>,
@@ -68,7 +68,7 @@ struct FilterEntry {
 /// The stored masks of one tenant. Searches never wait for its locks.
 pub(crate) struct MaskStore {
     parts: Arc<[Part]>,
-    row_lanes: RowLanes,
+    vectors: Option<TenantVectors>,
     row_ranks: RowRanks,
     budget: MemoryBudget,
     live_masks: Mutex<Vec<Arc<StoredMask>>>,
@@ -76,8 +76,8 @@ pub(crate) struct MaskStore {
 }
 
 impl MaskStore {
-    pub fn new(parts: Arc<[Part]>, row_lanes: RowLanes, row_ranks: RowRanks, budget: MemoryBudget) -> Self {
-        Self { parts, row_lanes, row_ranks, budget, live_masks: Mutex::default(), filters: Mutex::default() }
+    pub fn new(parts: Arc<[Part]>, vectors: Option<TenantVectors>, row_ranks: RowRanks, budget: MemoryBudget) -> Self {
+        Self { parts, vectors, row_ranks, budget, live_masks: Mutex::default(), filters: Mutex::default() }
     }
 
     /// Returns the live mask, if it is available. `snapshots` has the searched snapshot of each part, and the words of
@@ -143,7 +143,8 @@ impl MaskStore {
     /// Returns a copy of `source` or an empty mask, unless the memory is short.
     fn create_mask(&self, source: Option<&StoredMask>, has_filter: bool) -> Option<StoredMask> {
         let word_count = self.parts.last()?.get_word_range().end;
-        let [column_count, block_count] = if has_filter { [word_count, self.row_lanes.block_count] } else { [0; 2] };
+        let lane_word_count = self.vectors.as_ref().map_or(0, TenantVectors::count_lane_words);
+        let [column_count, block_count] = if has_filter { [word_count, lane_word_count] } else { [0; 2] };
         let ranked_count = if has_filter { self.row_ranks.word_count } else { 0 };
         let byte_count = (word_count + column_count + ranked_count) * size_of::<u64>() + block_count * size_of::<u32>();
         Some(StoredMask {
@@ -207,7 +208,9 @@ impl MaskStore {
         for ((word, patched), column) in words.iter_mut().zip(patched_words).zip(column_words) {
             *word &= patched | column;
         }
-        iterate_bits(words).for_each(|bit| self.row_lanes.set_lane(part.offset + offset + bit, &mut mask.lanes));
         self.row_ranks.set_bits(&mut mask.ranked_words, iterate_bits(words).map(|bit| part.offset + offset + bit));
+        if let Some(vectors) = &self.vectors {
+            vectors.set_lanes(iterate_bits(words).map(|bit| part.offset + offset + bit), &mut mask.lanes);
+        }
     }
 }

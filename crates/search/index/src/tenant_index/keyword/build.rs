@@ -19,15 +19,12 @@ const POSTINGS_PER_PAUSE: usize = 1 << 13;
 /// The bytes of a row besides its postings.
 const ROW_BYTES: u64 = 32;
 
-/// Returns about how many bytes the index of `tenant` takes at most.
-pub(in crate::tenant_index) fn estimate_bytes(input: &BuildInput<'_>, tenant: &PlannedTenant) -> u64 {
-    let estimate_part = |part: &Part| {
-        let partition = input.get_segment(part)?.read_partition(part.partition).ok()?;
-        // A segment's lists take twice the bytes, since they have positions. Its entries are smaller.
-        let dictionary_bytes = u64::from(partition.bucket_count) * size_of::<Bucket>() as u64;
-        Some(u64::from(partition.lists_length) * 3 / 4 + dictionary_bytes * 3 / 2)
-    };
-    tenant.parts.iter().filter_map(estimate_part).sum::<u64>() + u64::from(tenant.row_count) * ROW_BYTES
+/// Returns about how many bytes the rows of `partition` take in an index at most.
+pub(in crate::tenant_index) fn estimate_bytes(partition: &Partition) -> u64 {
+    // A segment's lists have positions too, and its dictionary has smaller entries, but repeats those of other parts.
+    let dictionary_bytes = u64::from(partition.bucket_count) * size_of::<Bucket>() as u64;
+    let posting_bytes = u64::from(partition.lists_length) * 5 / 8 + dictionary_bytes;
+    if dictionary_bytes == 0 { 0 } else { posting_bytes + u64::from(partition.row_count) * ROW_BYTES }
 }
 
 /// Returns the index of each of `tenants`, or `None` for one whose segments are searched directly.
@@ -35,7 +32,7 @@ pub(in crate::tenant_index) fn build_indexes(
     input: &BuildInput<'_>,
     tenants: &[PlannedTenant],
 ) -> crate::Result<Vec<Option<KeywordIndex>>> {
-    let mut words = Vec::with_capacity(tenants.iter().map(|tenant| estimate_bytes(input, tenant) as usize / 4).sum());
+    let mut words = Vec::with_capacity(tenants.iter().map(|tenant| tenant.keyword_bytes as usize / 4).sum());
     let encoded: Vec<_> = tenants.iter().map(|tenant| encode_tenant(input, tenant, &mut words)).collect();
     // One section for all tenants fills huge pages.
     let section = Section::from_bytes(bytemuck::cast_slice::<_, u8>(&words));
@@ -55,6 +52,9 @@ fn encode_tenant(
     tenant: &PlannedTenant,
     words: &mut Vec<u32>,
 ) -> Result<Option<EncodedIndex>, Corruption> {
+    if tenant.keyword_bytes == 0 {
+        return Ok(None);
+    }
     let mut parts: Vec<(&Part, &Segment, &Partition)> = Vec::new();
     let (mut rows, mut lists, mut entries) = (Vec::new(), Vec::new(), Vec::new());
     for part in &tenant.parts {
