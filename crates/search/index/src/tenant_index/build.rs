@@ -16,6 +16,8 @@ use crate::source::Shared;
 
 /// A tenant with fewer rows is in few segments, and its entry would take more memory than its rows.
 const MIN_TENANT_ROWS: u32 = 16;
+/// With fewer rows, searching the postings of the segments is as fast.
+const MIN_KEYWORD_ROWS: u32 = 128;
 /// The build of a tenant is one step, which takes minutes at this size.
 const MAX_TENANT_ROWS: u32 = 32 << 20;
 /// A tenant gets a [`MaskStore`] from this many rows, if its parts have the second number on average.
@@ -158,11 +160,6 @@ impl Plan {
         let (vectors, vector_bytes) = build_vectors(input, &tenants)?;
         let entry_bytes: u64 = tenants.iter().map(PlannedTenant::count_entry_bytes).sum();
         let keyword_bytes: u64 = keyword_indexes.iter().flatten().map(KeywordIndex::get_byte_count).sum();
-        eprintln!(
-            "EST {} {} {}",
-            tenants[0].row_count,
-            tenants.iter().map(|t| t.keyword_bytes).sum::<u64>(),
-            keyword_bytes
         memory.resize(vector_bytes as u64 + keyword_bytes + entry_bytes);
         let batch = Arc::new(Batch { segments: self.segments.clone(), _memory: memory });
         let create_entry =
@@ -186,7 +183,9 @@ fn fit_keyword_indexes(tenants: &mut [PlannedTenant], space: VectorSpace, budget
     let vector_bytes: u64 = tenants.iter().map(|tenant| tenant.estimate_bytes(space) - tenant.keyword_bytes).sum();
     let mut free_bytes = budget.get_share_bytes(MemoryUse::TenantIndexes).saturating_sub(vector_bytes);
     for tenant in tenants.iter_mut().rev() {
-        if tenant.keyword_bytes > free_bytes || tenant.estimate_bytes(space) > compute_max_batch_bytes(budget) {
+        let fits =
+            tenant.keyword_bytes <= free_bytes && tenant.estimate_bytes(space) <= compute_max_batch_bytes(budget);
+        if !fits || tenant.row_count < MIN_KEYWORD_ROWS {
             tenant.keyword_bytes = 0;
         }
         free_bytes -= tenant.keyword_bytes;
