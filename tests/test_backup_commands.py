@@ -208,6 +208,7 @@ def test_damage_to_any_file_is_detected_and_a_new_backup_does_not_inherit_a_miss
 def test_export_refuses_wrong_arguments_and_ends_with_its_node(tmp_path):
     with Cluster() as cluster:
         collection, other = create_tenant_tickets(cluster, 1, 3000), create_tenant_tickets(cluster, 1, 1, "other")
+        wait_until_converged(cluster, collection, 3)
         expect_invalid(cluster.send(1, "GET", f"{collection}/shards/1/export"), "`shard` is 1")
         expect_invalid(cluster.send(1, "GET", f"{collection}/shards/0/export?cursor=1-2"), "`cursor`")
         cursor = expect_success(cluster.send(1, "GET", f"{collection}/shards/0/export"))["next"]

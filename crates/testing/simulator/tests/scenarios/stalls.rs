@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use raftsearch_model::{
     Change, ChangesRequest, CollectionRequest, Consistency, Content, ErrorCode, HealthCode, HealthStatus, Operation,
-    SearchRequest, SynonymSet, Text, TextOptions, WriteOptions,
+    SearchRequest, SynonymSet, Text, WriteOptions,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};
@@ -429,23 +429,8 @@ fn long_replay_of_the_metadata_fails_only_searches_that_depend_on_it() {
     run_scenario(0..2, (1, 3), async |harness| {
         let member = set_synonyms_after_checkpoint(harness).await;
         restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
-        assert_eq!(
-            list_ids(
-                &harness
-                    .find_hits(
-                        &member,
-                        SearchRequest {
-                            text: None,
-                            text_options: TextOptions { field_weights: Some(Default::default()), ..Default::default() },
-                            vector: Some(vec![1.0, 0.0].into()),
-                            timeout: TIMEOUT,
-                            ..create_search(Consistency::Linearizable)
-                        }
-                    )
-                    .await
-            ),
-            [0]
-        );
+        let listing = SearchRequest { text: None, timeout: TIMEOUT, ..create_search(Consistency::Linearizable) };
+        assert_eq!(list_ids(&harness.find_hits(&member, listing).await), [0]);
         let error = search_synonym(&member, Duration::from_secs(1)).await.unwrap_err();
         assert!(error.code == ErrorCode::Overloaded && error.message.contains("replaying its metadata"), "{error}");
     });

@@ -29,7 +29,7 @@ fn text_options_select_and_order_tickets() {
         load_tickets(&cluster, json!({"dimensions": 2, "analyzer": "english", "field_weights": {"subject": 5}}));
     for (body, expected) in [
         (json!({"text": "refund"}), vec!["1", "2"]),
-        (json!({"text": "refund", "field_weights": {}}), vec!["2", "1"]),
+        (json!({"text": "refund", "field_weights": {"subject": 1}}), vec!["2", "1"]),
         (json!({"text": "refund card", "operator": "and"}), vec!["2"]),
         (json!({"text": "ERR-4012", "syntax": "simple"}), vec!["1"]),
         (json!({"text": "jo@example.com", "syntax": "simple"}), vec!["3"]),
