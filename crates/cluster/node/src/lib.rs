@@ -15,6 +15,7 @@ mod member;
 mod peers;
 mod removal_marker;
 mod search_batches;
+mod standby_health;
 mod text_settings;
 mod upgrade;
 mod version_5_searches;
