@@ -145,12 +145,15 @@ pub enum UnconfirmedCause {
     AmbiguousFilter,
     /// The key is from before cluster version 6, and has a hidden field such as `text.*`, which hides nothing.
     InexactHiddenField,
+    /// The key is a copy from another cluster, which may have revoked it since.
+    Imported,
 }
 
 impl fmt::Display for UnconfirmedCause {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::ForcedRecovery => "a forced recovery of the metadata may have lost its revocation",
+            Self::Imported => "it was imported from another cluster, which may have revoked it",
             Self::AmbiguousFilter => "an upgrade from cluster version 1 may have widened its `filter`",
             Self::InexactHiddenField => "its `hidden_fields` have a name such as `text.*`, which hides nothing",
         })

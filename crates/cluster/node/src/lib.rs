@@ -15,6 +15,7 @@ mod member;
 mod peers;
 mod removal_marker;
 mod search_batches;
+mod standby_health;
 mod text_settings;
 mod upgrade;
 mod version_5_searches;
@@ -24,7 +25,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use raftsearch_admission::Access;
 pub use raftsearch_analyzer::use_small_caches;
-pub use raftsearch_coordinator::SlotMode;
+pub use raftsearch_coordinator::{SlotMode, StageRecorder};
 pub use raftsearch_metadata::RequestId;
 use raftsearch_multiraft::{IdentityConfig, MultiRaft, MultiRaftConfig, Startup};
 use raftsearch_runtime::Runtime;

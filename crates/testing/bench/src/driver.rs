@@ -12,6 +12,7 @@ use raftsearch_workload::{Corpus, TenantIndex, Write};
 
 use crate::arguments::{RunOptions, Share};
 use crate::http::Endpoints;
+use crate::profiling::ProfileSampler;
 use crate::reindexing::Generations;
 use crate::report::{Checks, ClassMinutes};
 use crate::verification::Sample;
@@ -30,6 +31,7 @@ pub(crate) struct Driver {
     /// The collection's shard count, once the collection has been opened.
     pub generations: Generations,
     pub write_log: WriteLog,
+    pub profile_sampler: ProfileSampler,
     pub checks: Mutex<Checks>,
     pub classes: Mutex<ClassMinutes>,
     /// The number of phases that have begun.
@@ -75,6 +77,7 @@ impl Driver {
             collection_path: format!("/v1/collections/{}", options.collection.collection),
             generations: Generations::default(),
             write_log: WriteLog::new(options.corpus.documents),
+            profile_sampler: ProfileSampler::default(),
             checks: Mutex::default(),
             classes: Mutex::default(),
             phase_count: AtomicUsize::new(0),

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
-use raftsearch_runtime::{MemoryUse, Pool, Runtime};
+use raftsearch_runtime::{MemoryBudget, MemoryUse, Pool, Runtime};
 use raftsearch_vector::VectorSpace;
 
 use super::build::Plan;
@@ -27,6 +27,12 @@ const ROWS_PER_INTERVAL: u64 = 16 << 10;
 const BUILD_MEMORY_FACTOR: u64 = 2;
 /// The jobs of one build. More would end it sooner, but take cores from searches.
 pub(super) const JOB_COUNT: usize = 2;
+
+/// Returns the size of the largest batch that can be built and kept.
+pub(super) fn compute_max_batch_bytes(budget: &MemoryBudget) -> u64 {
+    let build_bytes = budget.get_share_bytes(MemoryUse::Builds) / 3 * 2;
+    budget.get_share_bytes(MemoryUse::TenantIndexes).min(build_bytes / BUILD_MEMORY_FACTOR)
+}
 
 /// What one maintenance remembers for the next.
 #[derive(Default)]
@@ -114,13 +120,13 @@ impl TenantIndexes {
     fn list_segments<'a>(&self, views: &[&'a View]) -> Option<Vec<&'a Arc<Shared<Segment>>>> {
         let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
         // In the cache, the same memory holds the codes of four times as many rows.
-        (!segments.first()?.rows.vectors.avoids_byte_rows()).then_some(segments)
+        let exceeds_memory = segments.first()?.rows.vectors.avoids_byte_rows();
+        (!exceeds_memory && !views[0].directory.runtime.memory.is_nearly_exhausted()).then_some(segments)
     }
 
     fn iterate_large_segments<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Arc<Shared<Segment>>> {
         let min_rows = (view.get_document_count() / SEGMENT_ROW_DIVISOR).max(self.min_segment_rows.into());
         view.snapshots.iter().filter_map(move |snapshot| match &snapshot.source {
-            Source::Segment(segment) if segment.rows.lacks_own_vectors() => None,
             Source::Segment(segment) if u64::from(snapshot.counts.rows) >= min_rows => Some(segment),
             _ => None,
         })
@@ -179,13 +185,13 @@ impl Job {
     fn run_step(&mut self, owner: &TenantIndexes) -> crate::Result<Progress> {
         let plan = match &mut self.plan {
             Some(plan) => plan,
-            None => self.plan.insert(Plan::new(self.segments.clone(), self.space, self.index)?),
+            None => self.plan.insert(Plan::new(self.segments.clone(), self.space, self.index, &self.runtime.memory)?),
         };
         let input = plan.pin_segments(&self.runtime);
-        let Some((tenant_count, byte_count)) = plan.measure_batch(&input) else { return Ok(Progress::Finish) };
+        let max_bytes = compute_max_batch_bytes(&self.runtime.memory);
+        let Some((tenant_count, byte_count)) = plan.measure_batch(max_bytes) else { return Ok(Progress::Finish) };
         let (budget, build_bytes) = (&self.runtime.memory, BUILD_MEMORY_FACTOR * byte_count);
-        let share_bytes = budget.get_share_bytes(MemoryUse::TenantIndexes);
-        if byte_count > share_bytes || build_bytes > budget.get_share_bytes(MemoryUse::Builds) / 3 * 2 {
+        if byte_count > max_bytes {
             plan.skip_tenant();
             return Ok(Progress::Continue);
         }

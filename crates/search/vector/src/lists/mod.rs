@@ -41,9 +41,11 @@ use std::ops::Range;
 
 use bodies::BlockBody;
 pub(crate) use bodies::{BlockBodies, LaneRows, count_body_bytes};
-pub(crate) use builder::build_lists;
+pub(crate) use builder::{EncodedLists, build_lists, compute_mean_list_rows, encode_lists};
 use bytemuck::{Pod, Zeroable, cast_slice};
+pub(crate) use calibration::RowLocation;
 use calibration::ShareTable;
+pub(crate) use centroids::CentroidCodes;
 pub(crate) use clustering::ByteRows;
 pub(crate) use priorities::{CentroidQuery, PRIORITY_DEVIATIONS, uses_biases};
 use raftsearch_blockfile::{Corruption, Section};
@@ -57,7 +59,7 @@ use crate::kernels::{
 pub(crate) const MIN_LISTED_VECTORS: usize = 4096;
 
 /// The most blocks of one list.
-const MAX_LIST_BLOCKS: usize = 32;
+pub(crate) const MAX_LIST_BLOCKS: usize = 32;
 
 /// The row of a lane that has none.
 const PADDING_ROW: u32 = u32::MAX;
@@ -114,7 +116,7 @@ fn count_record_words(padded_dimensions: usize) -> usize {
 pub(crate) struct BFloat16(u16);
 
 impl BFloat16 {
-    fn round_toward_zero(value: f32) -> Self {
+    pub fn round_toward_zero(value: f32) -> Self {
         Self((value.to_bits() >> 16) as u16)
     }
 
@@ -129,11 +131,11 @@ impl BFloat16 {
     }
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct ListHeader {
     /// The number of blocks in each layer. Contiguous lists do not use it.
-    layer_lengths: [u32; MAX_LIST_BLOCKS],
+    pub layer_lengths: [u32; MAX_LIST_BLOCKS],
     pub shares: ShareTable,
 }
 
@@ -198,7 +200,7 @@ impl ListCounts {
 #[derive(Clone, Copy)]
 pub(crate) struct BlockDirectory<'a> {
     pub header: &'a ListHeader,
-    centroids: &'a [Line],
+    pub centroids: &'a [Line],
     gains: &'a [BFloat16],
     pub radii: &'a [BFloat16],
     biases: &'a [BFloat16],
@@ -280,12 +282,6 @@ impl<'a> Lists<'a> {
         }
         let offset = ((block as usize + 1) * self.body_length as usize - 1) * size_of::<SignSlice>();
         ((offset / size_of::<LaneRows>()) as u32, (offset + size_of::<LaneRows>()) / size_of::<LaneBytes>())
-    }
-
-    /// Iterates over the row of each lane.
-    pub fn iterate_lane_rows(&self) -> impl Iterator<Item = u32> {
-        let record_words = self.records.len().checked_div(self.details.len() * SIGN_BLOCK_ROWS);
-        self.records.iter().step_by(record_words.unwrap_or(1)).copied()
     }
 
     /// Returns the row and the low bits of each lane, which take `WORDS` words.

@@ -16,7 +16,7 @@ use crate::kernels::{CodeWidth, InstructionSet, SLICE_DIMENSIONS};
 use crate::space::VectorSpace;
 
 /// Loops collect a mask of this many rows before they move any, for the reason given in `kernels::simd`.
-const MASK_BITS: usize = u64::BITS as usize;
+pub(super) const MASK_BITS: usize = u64::BITS as usize;
 
 /// The number of survivors that a search with a usual limit does not exceed.
 const INITIAL_CAPACITY: usize = 320;
@@ -111,6 +111,13 @@ impl<'a> ByteStage<'a> {
         self.lower_bounds.iter().filter(|&&bound| bound >= minimum).count()
     }
 
+    /// Like [`Self::find_lower_bound`], without any tolerance.
+    #[inline(always)]
+    pub fn find_exact_bound(&self, count: usize) -> f32 {
+        let cutoff = find_cutoff(&self.lower_bounds, count, 0);
+        self.lower_bounds.iter().copied().filter(|&bound| bound >= cutoff).reduce(f32::min).unwrap_or(cutoff)
+    }
+
     #[inline(always)]
     pub fn push_row(
         &mut self,
@@ -142,9 +149,14 @@ impl<'a> ByteStage<'a> {
     /// Adds a row by an `estimate` whose error has the standard `deviation`.
     #[inline]
     pub fn push_estimate(&mut self, source: &Source<'a>, row: u32, estimate: f32, deviation: f32) {
-        let reference = RowReference { source: source.tag, source_index: source.index, row };
-        self.survivors.push((estimate + CODE_MARGIN * deviation, reference));
-        self.lower_bounds.push(estimate);
+        self.push_bounds(source, row, estimate, estimate + CODE_MARGIN * deviation);
+    }
+
+    /// Adds a row whose bounds are known.
+    #[inline]
+    pub fn push_bounds(&mut self, source: &Source<'a>, row: u32, lower_bound: f32, upper_bound: f32) {
+        self.survivors.push((upper_bound, RowReference { source: source.tag, source_index: source.index, row }));
+        self.lower_bounds.push(lower_bound);
         if self.survivors.len() >= self.prune_length {
             self.raise_threshold();
         }
@@ -233,7 +245,7 @@ impl<'a> ByteStage<'a> {
 
 /// Returns one bit for `predicate` of each of at most [`MASK_BITS`] `items`.
 #[inline(always)]
-fn collect_mask<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
+pub(super) fn collect_mask<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
     let mut mask = 0;
     for (index, item) in items.iter().enumerate() {
         mask |= u64::from(predicate(item)) << index;
