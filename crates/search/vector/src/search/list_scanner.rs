@@ -146,7 +146,7 @@ impl ListScanner {
 
     /// Returns the records of `range` by [`super::scanned_blocks::ScannedRow::lane`]. Each takes `WORDS` words.
     #[inline(always)]
-    pub fn get_records<'s, const WORDS: usize>(&'s self, range: &ListedRange<'s>) -> &'s [[u32; WORDS]] {
+    pub fn get_records<'s, const WORDS: usize>(&'s self, range: &'s ListedRange<'_>) -> &'s [[u32; WORDS]] {
         match WORDS == 1 && range.lists.bodies.is_some() {
             true => self.loaded.rows.as_flattened().as_chunks().0,
             false => range.lists.get_records(),
