@@ -48,3 +48,38 @@ Under `tenant` routing, a search visits few shards however many there are, so ve
 with 360 shards, and left 3.0 instead of 2.1 segments. A ratio of 2 gave 10.1 and 3.7.
 
 ## One node
+
+`benchmarks/growth.py`: 500,000 tickets with 1.5M vectors in 4.0 GiB, on 4 cores of an otherwise idle machine, in builds without LTO. The node got 278 searches/s, 200 edits/s and 111 imported tickets/s.
+The medium and large tenants got 28% of the searches, and the large one had 190,000 tickets. Each column has three runs of 55 s, alternated with the others, each after a restart on the data of the run before.
+
+The limit was higher than an eleventh of the data, and `--max-cache-mib` set the cache instead, so the heap was not that of a node with an eleventh: up to 844 MiB were resident.
+
+| | Target | Estimates, whole lists | Contiguous lists | Contiguous, loaded under 1 GiB |
+|---|---|---|---|---|
+| Limit; cache, MiB | | 3,584; 400 | 3,584; 260 | 1,024; 260 |
+| Segment files | | 5 to 9 | 5 to 9 | 20 to 23 |
+| Failed searches | 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Refused edits | 0 | 0, 0, 0 | 0, 0, 0 | 0, **897**, 0 |
+| p99 of tiny tenants, ms | | 8, 5, 6 | 5, 7, 6 | 11, 20, 16 |
+| p99 of the worst class, ms | 30; at first 50 | 49, 35, 42 | **33, 37, 35** | **69, 143, 104** |
+| Slowest search of the large tenant in the first 3 s, ms | 100; at first 250 | 103, 88, 61 | 62, 67, 53 | 82, **165, 179** |
+| CPU per search with writes, ms | 3; at first 4 | 3.2, 2.6, 2.7 | 2.4, 2.7, 2.6 | **3.3, 4.5, 4.0** |
+| Reads per search of any class | | 73, 75, 74 | 75, 78, 81 | 145, 171, 173 |
+| MiB read per search | | 0.8 | 0.9 to 1.0 | 1.8 to 2.3 |
+| Lowest recall@10 of a class, ranking and run, from 2 to 34 samples | 0.97 | 0.967 | 0.975 | 0.969 |
+| Index blocks, bytes per vector | 50; at first 150 | 154 to 162 | 45 to 49 | 66 to 71 |
+| Disk, bytes per vector | 2,200 | 2,780 | **2,780** | 2,840 |
+
+Both kinds of lists were written without codes. Release 0.5.0 took 3,060 bytes per vector. On a busy machine, with a cache of 260 MiB, it refused 74% of these searches in its one run, and took 17 ms of CPU time for each of the others.
+
+That busy machine's disk served 20,000 to 40,000 reads per second, at 0.5 ms for a single one. There the whole lists failed 0.6% of the searches at the full traffic with a cache of 400 MiB, and 5% with 260. The contiguous ones ran at half of it for 10 minutes:
+3 of 83,592 searches failed, all in a minute with a p99 of 709 ms, and the other minutes had up to 205 ms. No answer was wrong in any run.
+
+In memory, a vector search of MiniLM or MPNet in contiguous lists took about 10% longer than in those of version 5, and one of `growth` as long. The loop that gathers the lists' scores was split after that, and not timed again.
+
+## What remains
+
+- Small segments. Under 1 GiB, the p99 is three times as high. The cause of the refused edits was not traced.
+- The target's large tenants have 18 times these tickets, in several shards. Neither they, three replicas, twice the traffic nor 10 minutes on an idle machine were measured.
+- A start under a much lower limit divided one segment of about 1 GiB into 240 files of 4 MiB, and only then began to merge them.
+- A search of `exact` still reads its vectors one at a time.
