@@ -65,7 +65,7 @@ pub use config::IdentityConfig;
 pub use directory::DATA_NAME;
 pub use error::IdentityError;
 pub use log::Log;
-pub use node_identity::NodeIdentity;
+pub use node_identity::{NodeIdentity, has_same_sender, is_addressed_to_sender};
 pub use startup::{Startup, WaitCause};
 pub use stored_log::StoredLog;
 

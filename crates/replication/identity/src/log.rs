@@ -41,6 +41,11 @@ impl Log {
         Self { boot, release_lock: Arc::default() }
     }
 
+    /// See [`crate::NodeIdentity::get_cluster_version`].
+    pub fn get_cluster_version(&self) -> FormatVersion {
+        self.boot.state.lock().identity.cluster_version
+    }
+
     /// Starts one write and one `fdatasync` on [`Pool::Log`], and returns one location per record. The caller keeps
     /// one append in flight. A failed sync aborts the process.
     pub fn append(

@@ -19,6 +19,9 @@ use crate::directory::{DirectoryLock, format_cluster_suffix, list_quarantines};
 use crate::state::State;
 use crate::{BootstrapRecord, DiskId, Log, WATERMARK_BYTES};
 
+/// A watermark begins with the boot id of its sender, and ends with that of its recipient.
+const BOOT_ID_BYTES: usize = size_of::<crate::history::BootId>();
+
 /// A member of a cluster that may take part in Raft. Its disk id and bootstrap record never change. Cloning is cheap.
 #[derive(Clone)]
 pub struct NodeIdentity {
@@ -282,4 +285,14 @@ impl NodeIdentity {
         self.log.wait_until_released().await;
         self.lock.lock().take();
     }
+}
+
+/// Returns whether one process has created both watermarks.
+pub fn has_same_sender(left: &[u8; WATERMARK_BYTES], right: &[u8; WATERMARK_BYTES]) -> bool {
+    left[..BOOT_ID_BYTES] == right[..BOOT_ID_BYTES]
+}
+
+/// Returns whether the watermark `outgoing` is meant for the process that has created `incoming`.
+pub fn is_addressed_to_sender(outgoing: &[u8; WATERMARK_BYTES], incoming: &[u8; WATERMARK_BYTES]) -> bool {
+    outgoing[WATERMARK_BYTES - BOOT_ID_BYTES..] == incoming[..BOOT_ID_BYTES]
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_transport::Transport;
@@ -49,16 +50,18 @@ pub struct Startup {
 }
 
 impl Startup {
-    /// Locks the data directory, replays the log and listens for peers. Does not wait for them.
+    /// Locks the data directory, listens for peers and replays the log. Does not wait for them.
     pub async fn open(runtime: Runtime, config: IdentityConfig) -> Result<Self, IdentityError> {
         config.check()?;
         let config = Arc::new(config);
         let (job_runtime, path) = (runtime.clone(), config.data_directory.clone());
         let lock = runtime.run_blocking(Pool::Log, move || lock_directory(&job_runtime, &path)).await?;
-        let directory = begin_boot(&runtime, &config).await?;
         let transport = Transport::start(runtime.clone(), config.node_id, &config.listen_address).await;
         let transport =
             transport.map_err(|error| IdentityError::Listen { address: config.listen_address.clone(), error })?;
+        // Reading the log can take long. Peers must not take the node for stopped, and elect a leader without that log.
+        transport.register_address_handler(|_| Box::pin(std::future::ready(Ok(Bytes::new()))));
+        let directory = begin_boot(&runtime, &config).await.inspect_err(|_| transport.close())?;
         let boot = Boot::new(runtime, config, transport, directory);
         let startup = Self { boot, lock: Some(lock), wait_cause: WaitCause::default() };
         startup.boot.state.lock().check_settings()?;

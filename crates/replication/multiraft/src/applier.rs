@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use raftsearch_identity::Log;
-use raftsearch_model::LogIndex;
+use raftsearch_model::{FormatVersion, LogIndex};
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Reservation, SpaceLevel};
 
 use crate::driver::Command;
@@ -17,6 +17,7 @@ use crate::opening::wait_for_admission;
 use crate::record::{StoredCheckpoint, read_entry};
 use crate::shared::{GROUPS_DIRECTORY, Shared};
 use crate::snapshot::move_received_files;
+use crate::terms::TermHistory;
 use crate::wire::Position;
 use crate::{Configuration, GroupId, Pressure, ReplicaHandle, StateMachine};
 
@@ -55,6 +56,8 @@ struct Applier {
     applied: Position,
     /// The configuration at `applied`.
     configuration: Arc<Configuration>,
+    /// The terms through `applied`.
+    term_history: TermHistory,
     /// Every checkpoint of this state machine. Its files are kept as long as somebody refers to it.
     checkpoints: Vec<Weak<StoredCheckpoint>>,
     checkpoint_job: Option<BoxFuture<'static, anyhow::Result<StoredCheckpoint>>>,
@@ -71,11 +74,13 @@ pub(crate) async fn run_applier(handle: Arc<ReplicaHandle>, log: Log, checkpoint
         log,
         applied: Position { index: checkpoint.index, term: checkpoint.term },
         configuration: checkpoint.configuration.clone(),
+        term_history: checkpoint.term_history.clone(),
         checkpoints: vec![Arc::downgrade(&checkpoint)],
         checkpoint_job: None,
         has_checkpoint_failed: false,
         pressure_start: None,
     };
+    applier.term_history.record_entry(applier.applied);
     if let Err(error) = applier.run(checkpoint).await
         && !applier.handle.is_closed()
     {
@@ -216,6 +221,7 @@ impl Applier {
         let outputs = outputs?;
         for entry in &entries[..outputs.len()] {
             self.applied = Position { index: self.applied.index + 1, term: entry.term };
+            self.term_history.record_entry(self.applied);
             if entry.is_configuration {
                 self.configuration = Arc::new(Configuration::decode(&entry.data)?);
                 machine.set_only_replica(self.configuration.is_only_replica(self.shared.node));
@@ -273,6 +279,8 @@ impl Applier {
         let job = machine.begin_checkpoint();
         let (shared, configuration) = (self.shared.clone(), self.configuration.clone());
         let Position { index, term } = self.applied;
+        let has_term_history = self.log.get_cluster_version() >= FormatVersion::V6;
+        let term_history = if has_term_history { self.term_history.clone() } else { TermHistory::default() };
         // Retries that keep failing would never let the disk count as full.
         let reclamation = (!self.has_checkpoint_failed).then(|| shared.disk_budget.begin_reclamation());
         self.checkpoint_job = Some(Box::pin(async move {
@@ -294,7 +302,7 @@ impl Applier {
                 let (disk, parent) = (shared.runtime.disk.clone(), shared.directory.join(GROUPS_DIRECTORY));
                 shared.runtime.run_blocking(Pool::Disk, move || disk.sync_directory(&parent)).await?;
             }
-            Ok(StoredCheckpoint { index, term, configuration, state: Some(state) })
+            Ok(StoredCheckpoint { index, term, configuration, state: Some(state), term_history })
         }));
     }
 

@@ -65,7 +65,7 @@ fn create_frame() -> Vec<u8> {
 
 fn create_checkpoint() -> Arc<StoredCheckpoint> {
     let state = Some(Checkpoint { data: Bytes::from_static(b"manifest"), files: vec!["a".into(), "b".into()] });
-    Arc::new(StoredCheckpoint { index: 9, term: 2, configuration: Arc::new(create_configuration()), state })
+    Arc::new(StoredCheckpoint::create_initial(Position { index: 9, term: 2 }, Arc::new(create_configuration()), state))
 }
 
 fn decode_frame(frame: &[u8]) -> anyhow::Result<Vec<Envelope>> {

@@ -12,6 +12,7 @@
 //! - An entry is applied once it is committed, even if it is not yet durable on this node.
 //! - A replica id is bound to one disk id and is never reused, not even on that disk. A replica that has lost its state
 //!   returns as a new learner.
+//! - A term has one leader even if a voter was rolled back, so an index and a term identify a log.
 //! - Every entry above the published applied index is in the replica's tail, from before it is acknowledged.
 //! - The files of a checkpoint are durable before the WAL names it, and stay until a newer checkpoint is durable.
 //! - A proposal fails with an error other than [`ProposeError::Unknown`] only if its entry is never applied.
@@ -44,6 +45,7 @@ mod snapshot;
 mod state_machine;
 mod subscription;
 mod tail;
+mod terms;
 mod tuning;
 mod verification;
 #[cfg(test)]
@@ -65,6 +67,7 @@ pub use raftsearch_identity::{BootstrapRecord, DATA_NAME, DiskId, IdentityConfig
 pub use shared::GROUPS_DIRECTORY;
 pub use state_machine::{Checkpoint, EntryClass, EpochStart, Pressure, Reader, StateMachine, StateMachineFactory};
 pub use subscription::{Changes, Subscription};
+pub use terms::get_election_number;
 pub use tuning::Tuning;
 
 /// A replica's id within its group. It is never 0 and never reused.

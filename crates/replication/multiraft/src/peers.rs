@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use raftsearch_identity::{NodeIdentity, WATERMARK_BYTES};
+use raftsearch_identity::{NodeIdentity, WATERMARK_BYTES, has_same_sender, is_addressed_to_sender};
 use raftsearch_model::{FormatVersion, NodeId};
 use raftsearch_runtime::{HashMap, HashSet, Runtime, WorkBudget};
 use raftsearch_transport::Lane;
@@ -54,6 +54,9 @@ pub(crate) struct Peer {
 struct PeerProcess {
     /// The watermark of its first frame, which identifies it.
     watermark: [u8; WATERMARK_BYTES],
+    disk: DiskId,
+    /// Counts the processes of all peers from 1, in the order of their first frames.
+    number: u64,
     first_frame_tick: u64,
     /// The tick at which it last became live after a timeout or a disconnection.
     revival_tick: Option<u64>,
@@ -79,6 +82,7 @@ pub(crate) struct Peers {
     identity: NodeIdentity,
     peers: HashMap<NodeId, Peer>,
     processes: HashMap<NodeId, PeerProcess>,
+    process_count: u64,
     /// The disks from which this process has accepted a frame.
     pub known_disks: HashSet<DiskId>,
     outboxes: HashMap<NodeId, Outbox>,
@@ -104,6 +108,7 @@ impl Peers {
             identity,
             peers: HashMap::default(),
             processes: HashMap::default(),
+            process_count: 0,
             known_disks: HashSet::default(),
             outboxes: HashMap::default(),
             pending_frames: Default::default(),
@@ -137,26 +142,45 @@ impl Peers {
         })
     }
 
+    /// Returns how many processes of peers have sent this node a frame.
+    pub fn get_process_count(&self) -> u64 {
+        self.process_count
+    }
+
+    /// Returns whether the process on the disk of `member` is none of the first `process_count` ones.
+    pub fn is_process_after(&self, member: &GroupMember, process_count: u64) -> bool {
+        self.process_count > process_count
+            && self.processes.get(&member.node).is_some_and(|it| it.number > process_count && it.disk == member.disk)
+    }
+
     /// Returns whether the process of `node` has had repeated outages, and no stable period since.
     pub fn is_flapping(&self, node: NodeId) -> bool {
         self.processes.get(&node).is_some_and(|process| self.tick < process.flapping_end_tick)
     }
 
-    /// Records that a frame with `watermark` has made `node` live.
-    fn record_revival(&mut self, node: NodeId, watermark: [u8; WATERMARK_BYTES]) {
+    /// Records the process that has sent `watermark`, and returns whether it is new. That discards the messages for its
+    /// predecessor.
+    fn record_process(&mut self, node: NodeId, disk: DiskId, watermark: [u8; WATERMARK_BYTES]) -> bool {
+        if self.processes.get(&node).is_some_and(|process| has_same_sender(&process.watermark, &watermark)) {
+            return false;
+        }
+        self.process_count += 1;
+        let (number, first_frame_tick) = (self.process_count, self.tick);
+        let process = PeerProcess { watermark, disk, number, first_frame_tick, revival_tick: None, flapping_end_tick: 0 };
+        self.processes.insert(node, process);
+        self.outboxes.remove(&node);
+        self.has_liveness_changed = true;
+        true
+    }
+
+    /// Records that a known process of `node` has become live again.
+    fn record_revival(&mut self, node: NodeId) {
         let (tick, quorum_ticks) = (self.tick, self.timeouts.quorum_ticks);
-        match self.processes.get_mut(&node) {
-            Some(process) if self.identity.is_from_current_process(node, &process.watermark) => {
-                let is_recent = |previous_tick| tick <= previous_tick + FLAPPING_WINDOW_QUORUM_TIMEOUTS * quorum_ticks;
-                if process.revival_tick.replace(tick).is_some_and(is_recent) {
-                    process.flapping_end_tick = tick + STABLE_PERIOD_QUORUM_TIMEOUTS * quorum_ticks;
-                }
-            }
-            _ => {
-                let process =
-                    PeerProcess { watermark, first_frame_tick: tick, revival_tick: None, flapping_end_tick: 0 };
-                self.processes.insert(node, process);
-            }
+        let is_recent = |previous_tick| tick <= previous_tick + FLAPPING_WINDOW_QUORUM_TIMEOUTS * quorum_ticks;
+        if let Some(process) = self.processes.get_mut(&node)
+            && process.revival_tick.replace(tick).is_some_and(is_recent)
+        {
+            process.flapping_end_tick = tick + STABLE_PERIOD_QUORUM_TIMEOUTS * quorum_ticks;
         }
     }
 
@@ -180,10 +204,11 @@ impl Peers {
         peer.is_live |= has_revived;
         let is_live = peer.is_live;
         self.has_liveness_changed |= has_revived;
-        if has_revived {
-            self.record_revival(node, header.watermark);
+        let is_new_process = self.record_process(node, disk, header.watermark);
+        if has_revived && !is_new_process {
+            self.record_revival(node);
         }
-        if has_revived || was_silent || header.is_probe {
+        if has_revived || is_new_process || was_silent || header.is_probe {
             self.send_empty_frame(node);
         }
         is_live.then_some(disk)
@@ -375,6 +400,10 @@ impl Peers {
         if !frame.is_empty()
             && let Some(watermark) = self.identity.create_watermark(node)
         {
+            // The groups have not learned of a process that has sent no frame yet, so their messages are not meant for it.
+            if !self.processes.get(&node).is_some_and(|process| is_addressed_to_sender(&watermark, &process.watermark)) {
+                frame.truncate(FRAME_HEADER_BYTES);
+            }
             let is_receiving_no_frames =
                 self.peers.get(&node).is_some_and(|peer| peer.detector.must_report_silence(self.tick));
             let is_probe = std::mem::take(&mut outbox.is_probing);

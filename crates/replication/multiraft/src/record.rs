@@ -10,6 +10,8 @@ use raftsearch_wal::{Batch, RecordLocation};
 use serde::{Deserialize, Serialize};
 
 use crate::log::LogEntry;
+use crate::terms::TermHistory;
+use crate::wire::Position;
 use crate::{Checkpoint, Configuration, GroupId, ReplicaId};
 
 const ENTRY_KIND: u8 = 1;
@@ -30,9 +32,36 @@ pub(crate) struct StoredCheckpoint {
     pub configuration: Arc<Configuration>,
     /// `None` for the empty state.
     pub state: Option<Checkpoint>,
+    /// It is empty below cluster version 6. Otherwise it follows the record or the message that has the checkpoint.
+    #[serde(skip)]
+    pub term_history: TermHistory,
 }
 
 impl StoredCheckpoint {
+    /// Returns a checkpoint at which a log begins.
+    pub fn create_initial(position: Position, configuration: Arc<Configuration>, state: Option<Checkpoint>) -> Self {
+        Self { index: position.index, term: position.term, configuration, state, term_history: TermHistory::default() }
+    }
+
+    /// Returns whether the log of this checkpoint is known to have another entry than that at `committed`.
+    pub fn contradicts(&self, committed: Position) -> bool {
+        committed.index <= self.index
+            && (committed.term > self.term
+                || self.term_history.find_term(committed.index).is_some_and(|term| term != committed.term))
+    }
+
+    /// Returns the bytes that follow the record or the message that has this checkpoint.
+    pub fn encode_extension(&self) -> Vec<u8> {
+        if self.term_history.is_empty() { Vec::new() } else { encode_value(&self.term_history) }
+    }
+
+    pub fn decode_extension(self: &mut Arc<Self>, extension: &[u8]) -> postcard::Result<()> {
+        if !extension.is_empty() {
+            Arc::make_mut(self).term_history = postcard::from_bytes(extension)?;
+        }
+        Ok(())
+    }
+
     pub fn get_files(&self) -> &[String] {
         self.state.as_ref().map_or(&[], |state| &state.files)
     }
@@ -109,7 +138,7 @@ impl WalRecord {
             }
             Self::HardState(group, state) => consume(HARD_STATE_KIND, &[&encode_value(&(group, state))]),
             Self::RefusedTerm(group, term) => consume(REFUSED_TERM_KIND, &[&encode_value(&(group, term))]),
-            Self::Replica(record) => consume(REPLICA_KIND, &[&encode_value(record)]),
+            Self::Replica(record) => consume(REPLICA_KIND, &[&encode_value(record), &record.checkpoint.encode_extension()]),
             Self::Tombstones(tombstones) => consume(TOMBSTONES_KIND, &[&encode_value(tombstones)]),
         }
     }
@@ -124,7 +153,11 @@ impl WalRecord {
                 let (group, state) = postcard::from_bytes(payload)?;
                 Self::HardState(group, state)
             }
-            REPLICA_KIND => Self::Replica(postcard::from_bytes(payload)?),
+            REPLICA_KIND => {
+                let (mut record, extension) = postcard::take_from_bytes::<ReplicaRecord>(payload)?;
+                record.checkpoint.decode_extension(extension)?;
+                Self::Replica(record)
+            }
             TOMBSTONES_KIND => Self::Tombstones(postcard::from_bytes(payload)?),
             REFUSED_TERM_KIND => {
                 let (group, term) = postcard::from_bytes(payload)?;

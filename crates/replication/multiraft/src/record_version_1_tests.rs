@@ -42,7 +42,7 @@ fn records_keep_their_kinds_and_bytes() {
     let configuration = Arc::new(create_joint_configuration());
     let create_replica = |state, resets_log, is_halted| {
         let checkpoint =
-            Arc::new(StoredCheckpoint { index: 400, term: 6, configuration: configuration.clone(), state });
+            Arc::new(StoredCheckpoint::create_initial(crate::wire::Position { index: 400, term: 6 }, configuration.clone(), state));
         let descriptor = Bytes::from_static(b"descriptor");
         WalRecord::Replica(ReplicaRecord {
             group,

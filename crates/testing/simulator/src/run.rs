@@ -131,6 +131,8 @@ async fn run_scenario(cluster: &Cluster, scenario: &Scenario) -> Result<(), Stri
         workload.check_wipe_with_rollback().await?;
     } else if scenario.has_cluster_rollback {
         workload.check_cluster_rollback().await?;
+    } else if scenario.has_diverged_logs {
+        workload.check_diverged_logs().await?;
     }
     Ok(())
 }

@@ -55,6 +55,8 @@ pub struct Scenario {
     pub(crate) has_wipe_with_rollback: bool,
     /// Whether a run that has neither of those endings returns all disks to a copy.
     pub(crate) has_cluster_rollback: bool,
+    /// Whether a run that has none of those endings lets the logs of a shard diverge.
+    pub(crate) has_diverged_logs: bool,
     /// The faults that follow the final checks, which are then repeated.
     pub(crate) fault_sequence: Option<FaultSequence>,
     /// Whether a disk may be lost before the loss of another one is repaired.
@@ -128,6 +130,7 @@ impl Scenario {
             has_overlapping_losses: !expects_availability && generator.random_bool(0.3),
             has_cluster_rollback: generator.random_bool(0.2),
             has_fault_free_phase: generator.random_bool(0.15),
+            has_diverged_logs: generator.random_bool(0.3),
             has_reindexes: false,
             has_splits: false,
             changes_routing: false,

@@ -55,6 +55,8 @@ fn seeds_200_to_319_keep_every_promise_with_combined_features() {
             "simulator_rollbacks_during_splits",
             "simulator_interrupted_splits",
             "simulator_fault_free_phases",
+            "simulator_diverged_logs",
+            "RollbackBesidePausedLeader",
         ],
     );
 }

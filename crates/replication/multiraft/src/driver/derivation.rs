@@ -14,6 +14,7 @@ use super::forced_recovery::start_verification;
 use super::{Command, Driver};
 use crate::record::StoredCheckpoint;
 use crate::snapshot::{CopySpace, Snapshot, link_files};
+use crate::wire::Position;
 use crate::{Checkpoint, Configuration, GroupId, ReplicaHandle, ReplicaId};
 
 /// A new group that continues the log of `parent`. It must be equal on all nodes.
@@ -108,7 +109,7 @@ impl Driver {
         let (log_proof, is_parent_cold) = (parent.find_log_proof(index), handle.is_cold());
         self.fetches.running.insert(id, Arc::default());
         let Derivation { descriptor, configuration, .. } = derivation;
-        let checkpoint = Arc::new(StoredCheckpoint { index, term: 1, configuration, state: Some(state) });
+        let checkpoint = Arc::new(StoredCheckpoint::create_initial(Position { index, term: 1 }, configuration, Some(state)));
         self.spawn_in_directory(id, async move {
             let result = link_checkpoint(handle, source, id, CopySpace::Reserve).await;
             let snapshot = result.is_ok().then_some(Snapshot { descriptor, checkpoint });

@@ -22,6 +22,7 @@ use crate::record::{HardState, ReplicaRecord, StoredCheckpoint, WalRecord};
 use crate::replay::RestoredNode;
 use crate::shared::{GROUPS_DIRECTORY, INCOMING_DIRECTORY};
 use crate::snapshot::Snapshot;
+use crate::wire::Position;
 use crate::{Configuration, GroupId, ReplicaId};
 
 /// The tombstone of a group that no longer exists anywhere.
@@ -146,7 +147,7 @@ impl Driver {
             let replica = own.replica;
             // Only index 0 has term 0.
             let (index, term) = (configuration.index, u64::from(configuration.index > 0));
-            let checkpoint = Arc::new(StoredCheckpoint { index, term, configuration, state: None });
+            let checkpoint = Arc::new(StoredCheckpoint::create_initial(Position { index, term }, configuration, None));
             self.start_new_replica(id, replica, Snapshot { descriptor, checkpoint });
             self.groups.entry(id).and_modify(|group| group.confirm_initial_log(&self.context));
         }

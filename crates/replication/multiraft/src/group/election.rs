@@ -136,12 +136,15 @@ impl Group {
     }
 
     pub(super) fn update_campaign_time(&mut self, context: &mut Context) {
+        let has_unconfirmed_voter = self.is_leader() && self.has_unconfirmed_voter(context);
         let election = &mut self.election;
         let vote = (self.raft.term, self.raft.vote);
         let has_vote_changed = std::mem::replace(&mut election.observed_vote, vote) != vote;
         if self.raft.state == StateRole::Leader && self.raft.commit_to_current_term() {
             self.rollback_guard.committing_term = Some(self.raft.term);
-            self.rollback_guard.record_complete_log(context.tick, self.raft.raft_log.last_index(), &self.handle);
+            if !has_unconfirmed_voter {
+                self.rollback_guard.record_complete_log(context.tick, self.raft.raft_log.last_index(), &self.handle);
+            }
         }
         if self.raft.leader_id != INVALID_ID || has_vote_changed {
             self.rollback_guard.clear_responses();
@@ -257,7 +260,7 @@ impl Group {
             let votes = self.raft.prs().votes().iter().filter(|_| self.raft.state == StateRole::Candidate);
             self.election.suspended_votes = votes.map(|(&voter, &is_granted)| (voter, is_granted)).collect();
         }
-        let _ = self.raft.step(Message { msg_type: MessageType::MsgHup, ..Message::default() });
+        self.step_raft(context, Message { msg_type: MessageType::MsgHup, ..Message::default() });
         true
     }
 }

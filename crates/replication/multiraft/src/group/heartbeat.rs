@@ -137,7 +137,7 @@ impl Group {
 
     /// Halts the group if `commit`, which `peer` has committed, contradicts the local committed log. Only the use of a
     /// rolled-back disk that no peer could detect in time leads there.
-    fn halt_if_diverged(&mut self, context: &mut Context, peer: &GroupMember, commit: Position) -> bool {
+    pub(super) fn halt_if_diverged(&mut self, context: &mut Context, peer: &GroupMember, commit: Position) -> bool {
         let own = self.get_commit_position();
         let has_diverged = if commit.index >= own.index {
             commit.term < own.term || (commit.index == own.index && commit.term != own.term)

@@ -11,7 +11,7 @@ use crate::log::ReplicaLog;
 use crate::record::{HardState, ReplicaRecord, StoredCheckpoint};
 use crate::shared::Shared;
 use crate::snapshot::Snapshot;
-use crate::wire::SnapshotAdvice;
+use crate::wire::{Position, SnapshotAdvice};
 use crate::{Checkpoint, Configuration, EpochStart, ForcedRecoveryError, GroupMember, Target};
 
 /// Keeps log indexes below 2^60.
@@ -64,7 +64,7 @@ impl Group {
         }
         self.write_changes(context);
         let keeps_log = self.raft.store().get_term(checkpoint.index) == Some(checkpoint.term);
-        if !keeps_log && checkpoint.index <= commit_index {
+        if (!keeps_log && checkpoint.index <= commit_index) || checkpoint.contradicts(self.get_commit_position()) {
             self.halt(context, "a peer's checkpoint contradicts the committed log");
             return None;
         }
@@ -115,6 +115,6 @@ pub(crate) fn create_epoch_checkpoint(
     let (index, replica) = ((epoch << EPOCH_SHIFT) + index_offset, epoch << REPLICA_EPOCH_SHIFT);
     let voters = vec![GroupMember { replica, node: shared.node, disk: shared.disk }];
     let configuration = Configuration { index, voters, target, next_replica: replica + 1, ..Configuration::default() };
-    // Like the index, the term starts above any that the old epoch can have reached.
-    StoredCheckpoint { index, term: index, configuration: Arc::new(configuration), state: convert_state(state, index) }
+    // The terms of different epochs are never compared.
+    StoredCheckpoint::create_initial(Position { index, term: index }, Arc::new(configuration), convert_state(state, index))
 }

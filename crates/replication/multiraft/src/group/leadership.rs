@@ -34,6 +34,8 @@ pub(super) struct Follower {
     pub rejection_count: u32,
     /// Whether entries for it are being read from the WAL.
     pub is_reading: bool,
+    /// The highest count of processes in a [probe](super::restarted_voters) that it has answered.
+    pub confirmed_process_count: u64,
 }
 
 impl Follower {
@@ -48,6 +50,7 @@ impl Follower {
             stalled_count: 0,
             rejection_count: 0,
             is_reading: false,
+            confirmed_process_count: 0,
         }
     }
 
@@ -139,7 +142,7 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
-        if self.resign_if_commit_is_stalled(context) || self.resign_if_entries_are_refused(context) {
+        if self.probe_for_restarted_voters(context) || self.resign_if_commit_is_stalled(context) || self.resign_if_entries_are_refused(context) {
             return;
         }
         let Some(leadership) = &self.leadership else { return };

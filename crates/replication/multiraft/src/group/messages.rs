@@ -1,12 +1,15 @@
 //! Routes a group's incoming and outgoing messages.
 
-use raft::ProgressState;
+use raft::eraftpb::Message;
+use raft::{INVALID_ID, ProgressState};
 use raftsearch_transport::Lane;
 use smallvec::SmallVec;
 
+use super::restarted_voters::CONFIRMATION_CONTEXT_BIT;
 use super::{Action, Context, Group};
 use crate::log::LogEntry;
 use crate::log_writer::BatchNumber;
+use crate::terms::create_next_term;
 use crate::wire::{Body, Envelope};
 use crate::{GroupMember, ReplicaId};
 
@@ -75,44 +78,73 @@ impl Group {
             Body::Append { .. } => self.handle_append(context, envelope),
             Body::AppendAccepted { index, .. }
                 if index > self.raft.raft_log.committed && !self.revoke_refusal(context) => {}
-            Body::AppendAccepted { .. } | Body::AppendRejected { .. } => self.handle_append_response(envelope),
+            Body::AppendAccepted { .. } | Body::AppendRejected { .. } => self.handle_append_response(context, envelope),
+            Body::ReadProbeResponse { context: value }
+                if value & CONFIRMATION_CONTEXT_BIT != 0 && envelope.term <= self.raft.term =>
+            {
+                self.record_confirmation(context, sender.replica, envelope.term, value ^ CONFIRMATION_CONTEXT_BIT);
+            }
+            Body::VoteRequest { commit, .. } if self.halt_if_diverged(context, &sender, commit) => {}
             Body::VoteRequest { is_pre_vote: true, .. } if self.is_storing_vote(context) => {}
             Body::VoteRequest { is_pre_vote: true, last, .. }
                 if envelope.term == self.raft.term + 1 && self.wins_pre_vote_tie(context, &sender, last) => {}
             Body::VoteRequest { last, .. } => {
                 if sender.replica == self.raft.leader_id && envelope.term > self.raft.term {
                     // The leader itself campaigns, so it has stepped down.
-                    self.raft.leader_id = raft::INVALID_ID;
+                    self.raft.leader_id = INVALID_ID;
                 }
                 self.rollback_guard.record_candidate_log(sender.replica, last);
-                self.step(envelope);
+                self.step(context, envelope);
                 self.campaign_if_log_is_newer(context, last);
             }
             Body::VoteResponse { is_pre_vote: true, is_granted: true, .. } | Body::PreVoteGrant { .. } => {
                 if self.record_pre_vote_grant(context, &envelope) {
-                    self.step(envelope);
+                    self.step(context, envelope);
                 }
             }
             Body::ReplicaAbsent => self.record_absent_voter(context, sender.replica),
             Body::VoteResponse { is_granted: true, .. } => {
                 self.resume_campaign(envelope.term);
                 let was_leader = self.is_leader();
-                self.step(envelope);
+                self.step(context, envelope);
                 if self.is_leader() && !was_leader {
                     self.replace_withdrawn_entries();
                 }
             }
             Body::TimeoutNow if !self.is_log_durable() && self.configuration.iter_voters().count() == 1 => {}
-            _ => self.step(envelope),
+            _ => self.step(context, envelope),
         }
         true
     }
 
-    pub(super) fn step(&mut self, envelope: Envelope) {
-        if let Some(message) = envelope.into_raft()
-            && let Err(error) = self.raft.step(message)
-        {
+    pub(super) fn step(&mut self, context: &Context, envelope: Envelope) {
+        if let Some(message) = envelope.into_raft() {
+            self.step_raft(context, message);
+        }
+    }
+
+    /// Passes `message` to `raft-rs`. If that begins a campaign, its term is replaced before anything is written or sent.
+    pub(super) fn step_raft(&mut self, context: &Context, message: Message) {
+        let (previous_term, message_count, sender) = (self.raft.term, self.raft.msgs.len(), message.from);
+        if let Err(error) = self.raft.step(message) {
             tracing::debug!(group = %self.id, "a message was ignored: {error}");
+        }
+        let campaign_term = self.raft.term;
+        if campaign_term == previous_term || self.raft.vote != self.raft.id {
+            return;
+        }
+        let term = create_next_term(campaign_term - 1, context.shared.runtime.random.generate_u64());
+        let raft = &mut self.raft;
+        raft.r.term = term;
+        let messages = &mut raft.msgs[message_count..];
+        messages.iter_mut().for_each(|message| message.term = term);
+        // A sole voter already leads, and has appended its first entry.
+        let sent_entries = messages.iter_mut().flat_map(|message| message.entries.iter_mut());
+        let entries = sent_entries.chain(&mut raft.r.raft_log.unstable.entries);
+        entries.filter(|entry| entry.term == campaign_term).for_each(|entry| entry.term = term);
+        // A pre-vote that has passed the rollback guard confirms the voters, and so does a leader's transfer.
+        if sender != INVALID_ID {
+            self.confirmed_process_count = context.peers.get_process_count();
         }
     }
 
@@ -122,15 +154,22 @@ impl Group {
 
     /// Sends a message that depends on nothing in the WAL.
     pub(super) fn send_now(&self, context: &mut Context, recipient: &GroupMember, lane: Lane, body: Body) {
-        context.peers.send_to_member(recipient, lane, &self.create_envelope(recipient.replica, body));
+        self.send_envelope(context, recipient, lane, &self.create_envelope(recipient.replica, body));
+    }
+
+    fn send_envelope(&self, context: &mut Context, recipient: &GroupMember, lane: Lane, envelope: &Envelope) {
+        if self.may_send(context, recipient, &envelope.body) {
+            context.peers.send_to_member(recipient, lane, envelope);
+        }
     }
 
     /// Sends the messages of `raft-rs`, or holds them until the state that they report is durable.
     pub(super) fn send_raft_messages(&mut self, context: &mut Context) {
         let durable_batch = context.writer.get_durable_batch();
-        for held in self.held_messages.extract_if(.., |held| held.batch <= durable_batch) {
-            context.peers.send_to_member(&held.recipient, select_lane(&held.envelope.body), &held.envelope);
+        for held in self.held_messages.iter().filter(|held| held.batch <= durable_batch) {
+            self.send_envelope(context, &held.recipient, select_lane(&held.envelope.body), &held.envelope);
         }
+        self.held_messages.retain(|held| held.batch > durable_batch);
         let mut informed_followers = SmallVec::<[ReplicaId; 4]>::new();
         let mut messages = std::mem::take(&mut self.raft.msgs);
         for message in messages.drain(..) {
@@ -157,7 +196,7 @@ impl Group {
                 _ => {}
             }
             if batch <= durable_batch {
-                context.peers.send_to_member(&recipient, select_lane(&envelope.body), &envelope);
+                self.send_envelope(context, &recipient, select_lane(&envelope.body), &envelope);
             } else {
                 self.hold_message(HeldMessage { batch, recipient, envelope });
             }

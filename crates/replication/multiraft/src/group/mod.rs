@@ -15,6 +15,7 @@ mod persistence;
 mod reconfiguration;
 mod replication;
 mod requests;
+mod restarted_voters;
 mod rollback_guard;
 mod space;
 mod stalls;
@@ -54,6 +55,7 @@ use crate::log_writer::LogWriter;
 use crate::peers::Peers;
 use crate::record::ReplicaRecord;
 use crate::shared::Shared;
+use crate::terms::get_election_number;
 use crate::wire::{Position, SnapshotAdvice};
 use crate::{Configuration, DiskId, GroupId, GroupMember, ReplicaHandle, ReplicaId, Target};
 
@@ -163,6 +165,8 @@ pub(crate) struct Group {
     checkpoints: Checkpoints,
     election: Election,
     rollback_guard: RollbackGuard,
+    /// The processes of peers that this node had seen when a majority last elected or confirmed this replica.
+    confirmed_process_count: u64,
     leadership: Option<Leadership>,
     stalls: Stalls,
     proposals: Vec<Proposal>,
@@ -223,6 +227,7 @@ impl Group {
             checkpoints: Checkpoints::new(checkpoint.clone()),
             election: Election::new(record.hard_state, context.tick),
             rollback_guard: RollbackGuard::default(),
+            confirmed_process_count: 0,
             leadership: None,
             stalls: Stalls::default(),
             proposals: Vec::new(),
@@ -261,7 +266,7 @@ impl Group {
         context.tick - self.last_progress.1
     }
 
-    fn get_commit_position(&self) -> Position {
+    pub fn get_commit_position(&self) -> Position {
         let (index, term) = self.raft.raft_log.commit_info();
         Position { index, term }
     }
@@ -331,8 +336,7 @@ impl Group {
             tracing::debug!(group = %self.id, term, "became the leader");
             context.metrics.elections_won.increment(1);
             let first = Position { index: self.raft.raft_log.last_index(), term };
-            // A log that begins above index 0 has its initial configuration in term 1.
-            let is_first_leader = term == 1 || (term == 2 && first.index == self.configuration.index + 1);
+            let is_first_leader = get_election_number(term) == 1 && first.index == self.configuration.index + 1;
             context.metrics.failovers.increment(u64::from(!is_first_leader && self.election.has_campaigned()));
             self.leadership = Some(Leadership::new(first, &self.configuration, self.raft.id, context.tick));
         }

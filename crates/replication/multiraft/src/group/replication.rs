@@ -51,10 +51,10 @@ impl Group {
             }
             self.election.contact_tick = context.tick;
         }
-        self.step(envelope);
+        self.step(context, envelope);
     }
 
-    pub(super) fn handle_append_response(&mut self, envelope: Envelope) {
+    pub(super) fn handle_append_response(&mut self, context: &Context, envelope: Envelope) {
         let (term, replica) = (envelope.term, envelope.from);
         let accepted_index = match envelope.body {
             Body::AppendAccepted { index, .. } => Some(index),
@@ -68,7 +68,7 @@ impl Group {
         {
             follower.rejection_count = follower.rejection_count.saturating_add(1);
         }
-        self.step(envelope);
+        self.step(context, envelope);
         if !self.is_leader() || term != self.raft.term {
             return;
         }

@@ -61,7 +61,7 @@ impl Group {
             self.withdrawal.max_deletion_bytes = limit_bytes.or(self.withdrawal.max_deletion_bytes);
             self.raft.become_follower(term, INVALID_ID);
             // As in a transfer, the followers vote although they know a leader.
-            let _ = self.raft.step(Message { msg_type: MessageType::MsgTimeoutNow, term, ..Message::default() });
+            self.step_raft(context, Message { msg_type: MessageType::MsgTimeoutNow, term, ..Message::default() });
         }
         must_withdraw
     }

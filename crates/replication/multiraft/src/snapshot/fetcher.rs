@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_runtime::{File, Instant, Pool, SpaceLevel, SpaceReservation};
@@ -19,7 +20,7 @@ use super::files::{
     sum_unshared_lengths,
 };
 use super::links::link_shared_files;
-use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_message, encode_message};
+use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_lease_response, decode_message, encode_message};
 use crate::record::StoredCheckpoint;
 use crate::shared::{Registry, Shared};
 use crate::wire::{Position, SNAPSHOT_SERVICE};
@@ -55,6 +56,8 @@ pub(crate) struct Fetch {
     pub handle: Option<Arc<ReplicaHandle>>,
     /// The last index of the local replica's log when the fetch began.
     pub last_index: LogIndex,
+    /// The last committed entry of the local replica, unless the snapshot supersedes it.
+    pub commit: Position,
     /// The checkpoint of a damaged replica, which is verified and used if no source delivers a snapshot.
     pub own_snapshot: Option<Snapshot>,
     /// Set by a purge, which must not wait for the whole transfer.
@@ -123,7 +126,8 @@ impl Fetcher {
     async fn fetch_from_peer(&self, fetch: &Fetch) -> anyhow::Result<Snapshot> {
         let (source, snapshot) = self.lease_snapshot(fetch).await?;
         let checkpoint = snapshot.checkpoint.clone();
-        if checkpoint.get_files().is_empty() {
+        // A diverged replica halts instead of installing it, and may have other content under the same file names.
+        if checkpoint.get_files().is_empty() || checkpoint.contradicts(fetch.commit) {
             return Ok(snapshot);
         }
         if fetch.is_purge_waiting {
@@ -223,7 +227,8 @@ impl Fetcher {
     }
 
     async fn request_lease(&self, fetch: &Fetch, source: NodeId, min_index: LogIndex) -> anyhow::Result<Snapshot> {
-        self.call(fetch, source, Operation::Lease { disk: self.shared.disk, min_index }).await
+        let operation = Operation::Lease { disk: self.shared.disk, min_index };
+        decode_lease_response(&self.call_with_retries(fetch, source, operation).await?)
     }
 
     /// Returns `None` unless `missing_files` fit. An exhausted disk takes only a snapshot that frees space. Only a
@@ -385,14 +390,14 @@ impl Fetcher {
         self.shared.runtime.run_blocking(Pool::Disk, job).await
     }
 
+    async fn call<T: DeserializeOwned>(&self, fetch: &Fetch, source: NodeId, operation: Operation) -> anyhow::Result<T> {
+        let response = self.call_with_retries(fetch, source, operation).await?;
+        decode_message::<Option<T>>(&response)?.context("the source has refused")
+    }
+
     /// Calls `source`, again after each timeout for as long as it is connected. A response may be behind others on a slow
     /// link, where a repetition would only lengthen the backlog.
-    async fn call<T: DeserializeOwned>(
-        &self,
-        fetch: &Fetch,
-        source: NodeId,
-        operation: Operation,
-    ) -> anyhow::Result<T> {
+    async fn call_with_retries(&self, fetch: &Fetch, source: NodeId, operation: Operation) -> anyhow::Result<Bytes> {
         let payload = encode_message(&SnapshotCall { group: fetch.group, replica: fetch.replica, operation });
         let mut timeout: Duration = self.shared.tuning.quorum_timeout;
         for _ in 0..CALL_ATTEMPT_COUNT {
@@ -411,7 +416,7 @@ impl Fetcher {
                 }
             };
             match result {
-                Ok(response) => return decode_message::<Option<T>>(&response)?.context("the source has refused"),
+                Ok(response) => return Ok(response),
                 Err(raftsearch_transport::CallError::Timeout) => timeout *= 2,
                 Err(error) => return Err(error.into()),
             }

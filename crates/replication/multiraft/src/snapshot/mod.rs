@@ -15,9 +15,10 @@ mod version_1_tests;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use raftsearch_model::{FormatVersion, LogIndex, decode_versioned, encode_versioned};
+use raftsearch_model::{FormatVersion, LogIndex, decode_versioned, encode_versioned, split_version};
 use raftsearch_runtime::{Instant, Runtime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -64,7 +65,20 @@ pub(crate) struct Chunk {
     data: Bytes,
 }
 
-/// Snapshot messages have not changed since version 1.
+fn encode_lease_response(snapshot: Option<Snapshot>) -> Vec<u8> {
+    let mut response = encode_message(&snapshot);
+    response.extend(snapshot.iter().flat_map(|snapshot| snapshot.checkpoint.encode_extension()));
+    response
+}
+
+fn decode_lease_response(response: &[u8]) -> anyhow::Result<Snapshot> {
+    let (snapshot, extension) = postcard::take_from_bytes::<Option<Snapshot>>(split_version(response)?.1)?;
+    let mut snapshot = snapshot.context("the source has refused")?;
+    snapshot.checkpoint.decode_extension(extension)?;
+    Ok(snapshot)
+}
+
+/// Snapshot messages have not changed since version 1, except for the extension of a checkpoint.
 fn encode_message(value: &impl Serialize) -> Vec<u8> {
     encode_versioned(FormatVersion::V1, value)
 }

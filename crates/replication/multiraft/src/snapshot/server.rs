@@ -8,7 +8,7 @@ use raftsearch_transport::{Request, Transport};
 use tokio::sync::oneshot;
 
 use super::files::read_chunk;
-use super::{Chunk, Operation, RateLimiter, SnapshotCall, decode_message, encode_message};
+use super::{Chunk, Operation, RateLimiter, SnapshotCall, decode_message, encode_lease_response, encode_message};
 use crate::driver::Command;
 use crate::shared::Shared;
 use crate::wire::SNAPSHOT_SERVICE;
@@ -41,7 +41,7 @@ impl Server {
                 let (sender, receiver) = oneshot::channel();
                 let recipient = GroupMember { replica, node, disk };
                 self.shared.send(Command::LeaseSnapshot { group, recipient, min_index, sender });
-                encode_message(&receiver.await.ok())
+                encode_lease_response(receiver.await.ok())
             }
             Operation::Read { file, offset } => encode_message(&self.read_file(group, replica, file, offset).await),
             Operation::Verify { file } => encode_message(&self.verify_file(group, replica, file).await),

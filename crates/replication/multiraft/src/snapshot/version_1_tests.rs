@@ -27,7 +27,7 @@ fn calls_keep_their_bytes() {
 fn responses_keep_their_bytes() {
     let create_snapshot = |state| {
         let checkpoint =
-            StoredCheckpoint { index: 303, term: 4, configuration: Arc::new(create_configuration()), state };
+            StoredCheckpoint::create_initial(crate::wire::Position { index: 303, term: 4 }, Arc::new(create_configuration()), state);
         Some(Snapshot { descriptor: Bytes::from_static(b"descriptor"), checkpoint: Arc::new(checkpoint) })
     };
     let state = Checkpoint { data: Bytes::from_static(b"state"), files: vec!["a.segment".into()] };

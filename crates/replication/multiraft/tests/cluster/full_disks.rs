@@ -95,7 +95,7 @@ fn a_deletion_that_full_followers_refuse_causes_no_election_and_blocks_no_drop()
     run_group(Tuning::default(), async |cluster| {
         exhaust_followers(cluster).await;
         cluster.sleep(30_000).await;
-        assert_eq!(cluster.get_replica(1, GROUP).get_durable_vote().0, 1);
+        assert_eq!(raftsearch_multiraft::get_election_number(cluster.get_replica(1, GROUP).get_durable_vote().0), 1);
         assert!(commit_with_retries(cluster, DROP_COMMAND).await);
     });
 }
@@ -213,7 +213,7 @@ fn an_entry_that_the_only_live_follower_cannot_store_blocks_no_deletion_and_no_r
                 assert!(!try_commit(cluster, 1, &entry).await);
                 cluster.sleep(1000).await;
             }
-            assert_eq!(cluster.get_replica(1, GROUP).get_durable_vote().0, 2);
+            assert_eq!(raftsearch_multiraft::get_election_number(cluster.get_replica(1, GROUP).get_durable_vote().0), 2);
             assert!(commit_with_retries(cluster, DELETION_PREFIX).await, "the deletion is blocked");
             [1, 2].into_iter().for_each(|node| cluster.get_host(node).kill());
             [1, 2].into_iter().for_each(|node| cluster.start(node));

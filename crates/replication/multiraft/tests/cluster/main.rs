@@ -1,6 +1,7 @@
 //! Tests of whole simulated clusters with a toy state machine.
 
 mod crashes;
+mod divergence;
 mod elections;
 mod faulty_voters;
 mod full_disks;

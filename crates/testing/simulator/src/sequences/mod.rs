@@ -3,6 +3,7 @@
 mod disks;
 mod identities;
 mod requests;
+mod rollbacks;
 
 use raftsearch_simulation::Generator;
 use rand::Rng;
@@ -17,6 +18,7 @@ pub(crate) enum FaultSequence {
     FailedSync,
     FailedSnapshotSync,
     RollbackAfterCrash,
+    RollbackBesidePausedLeader,
     RollbackBeforeGrowth,
     IsolationAfterGrowth,
     CloneOfStoppedNode,
@@ -36,6 +38,7 @@ impl FaultSequence {
             _ => sequences.extend([
                 Self::FailedSnapshotSync,
                 Self::RollbackAfterCrash,
+                Self::RollbackBesidePausedLeader,
                 Self::LostMetadataReply,
                 Self::LostReindexTarget,
                 Self::StalledLeader,
@@ -70,6 +73,7 @@ impl Workload<'_> {
             }
             FaultSequence::FailedSnapshotSync if replica_count >= 2 => self.fail_snapshot_syncs().await?,
             FaultSequence::RollbackAfterCrash if replica_count >= 3 => self.roll_back_after_crash(injector).await?,
+            FaultSequence::RollbackBesidePausedLeader if replica_count == 3 => self.roll_back_beside_paused_leader().await?,
             FaultSequence::RollbackBeforeGrowth if node_count == 1 => self.roll_back_before_growth().await?,
             FaultSequence::IsolationAfterGrowth if cluster.list_all_members().len() == 1 => {
                 self.isolate_after_growth().await?
