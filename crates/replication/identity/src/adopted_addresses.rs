@@ -81,7 +81,9 @@ impl State {
                 && peer.address != address
             {
                 if node != message.sender {
-                    *peer = PeerState { has_task: peer.has_task, wake: peer.wake.clone(), ..PeerState::default() };
+                    let (has_task, wake, replaced_boot) =
+                        (peer.has_task, peer.wake.clone(), peer.verified.map(|it| it.1));
+                    *peer = PeerState { has_task, wake, replaced_boot, ..PeerState::default() };
                     replaced_peers.push(node);
                 }
                 self.set_peer_address(node, address);

@@ -166,7 +166,8 @@ impl Peers {
         }
         self.process_count += 1;
         let (number, first_frame_tick) = (self.process_count, self.tick);
-        let process = PeerProcess { watermark, disk, number, first_frame_tick, revival_tick: None, flapping_end_tick: 0 };
+        let process =
+            PeerProcess { watermark, disk, number, first_frame_tick, revival_tick: None, flapping_end_tick: 0 };
         self.processes.insert(node, process);
         self.outboxes.remove(&node);
         self.has_liveness_changed = true;
@@ -401,7 +402,8 @@ impl Peers {
             && let Some(watermark) = self.identity.create_watermark(node)
         {
             // The groups have not learned of a process that has sent no frame yet, so their messages are not meant for it.
-            if !self.processes.get(&node).is_some_and(|process| is_addressed_to_sender(&watermark, &process.watermark)) {
+            if !self.processes.get(&node).is_some_and(|process| is_addressed_to_sender(&watermark, &process.watermark))
+            {
                 frame.truncate(FRAME_HEADER_BYTES);
             }
             let is_receiving_no_frames =

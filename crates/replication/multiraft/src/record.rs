@@ -138,7 +138,9 @@ impl WalRecord {
             }
             Self::HardState(group, state) => consume(HARD_STATE_KIND, &[&encode_value(&(group, state))]),
             Self::RefusedTerm(group, term) => consume(REFUSED_TERM_KIND, &[&encode_value(&(group, term))]),
-            Self::Replica(record) => consume(REPLICA_KIND, &[&encode_value(record), &record.checkpoint.encode_extension()]),
+            Self::Replica(record) => {
+                consume(REPLICA_KIND, &[&encode_value(record), &record.checkpoint.encode_extension()])
+            }
             Self::Tombstones(tombstones) => consume(TOMBSTONES_KIND, &[&encode_value(tombstones)]),
         }
     }

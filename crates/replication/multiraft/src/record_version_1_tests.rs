@@ -41,8 +41,11 @@ fn records_keep_their_kinds_and_bytes() {
     let hard_state = HardState { term: 7, vote: 2, commit_index: 450 };
     let configuration = Arc::new(create_joint_configuration());
     let create_replica = |state, resets_log, is_halted| {
-        let checkpoint =
-            Arc::new(StoredCheckpoint::create_initial(crate::wire::Position { index: 400, term: 6 }, configuration.clone(), state));
+        let checkpoint = Arc::new(StoredCheckpoint::create_initial(
+            crate::wire::Position { index: 400, term: 6 },
+            configuration.clone(),
+            state,
+        ));
         let descriptor = Bytes::from_static(b"descriptor");
         WalRecord::Replica(ReplicaRecord {
             group,

@@ -59,7 +59,8 @@ mod tests {
     #[test]
     fn history_has_the_term_of_each_retained_index() {
         let mut history = TermHistory::default();
-        (0..2 * MAX_HISTORY_LENGTH as u64 + 2).for_each(|index| history.record_entry(Position { index, term: index / 2 }));
+        (0..2 * MAX_HISTORY_LENGTH as u64 + 2)
+            .for_each(|index| history.record_entry(Position { index, term: index / 2 }));
         assert_eq!([1, 2, 3, 4].map(|index| history.find_term(index)), [None, Some(1), Some(1), Some(2)]);
     }
 }

@@ -109,7 +109,8 @@ impl Driver {
         let (log_proof, is_parent_cold) = (parent.find_log_proof(index), handle.is_cold());
         self.fetches.running.insert(id, Arc::default());
         let Derivation { descriptor, configuration, .. } = derivation;
-        let checkpoint = Arc::new(StoredCheckpoint::create_initial(Position { index, term: 1 }, configuration, Some(state)));
+        let checkpoint =
+            Arc::new(StoredCheckpoint::create_initial(Position { index, term: 1 }, configuration, Some(state)));
         self.spawn_in_directory(id, async move {
             let result = link_checkpoint(handle, source, id, CopySpace::Reserve).await;
             let snapshot = result.is_ok().then_some(Snapshot { descriptor, checkpoint });

@@ -116,5 +116,9 @@ pub(crate) fn create_epoch_checkpoint(
     let voters = vec![GroupMember { replica, node: shared.node, disk: shared.disk }];
     let configuration = Configuration { index, voters, target, next_replica: replica + 1, ..Configuration::default() };
     // The terms of different epochs are never compared.
-    StoredCheckpoint::create_initial(Position { index, term: index }, Arc::new(configuration), convert_state(state, index))
+    StoredCheckpoint::create_initial(
+        Position { index, term: index },
+        Arc::new(configuration),
+        convert_state(state, index),
+    )
 }

@@ -74,6 +74,8 @@ pub(super) struct Leadership {
     /// The commit index at the previous tick.
     previous_commit_index: LogIndex,
     transfer_tick: Option<u64>,
+    /// Since when it has [probed](super::restarted_voters) because of a restarted voter.
+    pub probe_tick: Option<u64>,
 }
 
 impl Leadership {
@@ -88,6 +90,7 @@ impl Leadership {
             configuration_barrier: Some(first.index),
             previous_commit_index: 0,
             transfer_tick: None,
+            probe_tick: None,
         };
         leadership.update_followers(configuration, leader, tick);
         leadership
@@ -142,7 +145,10 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
-        if self.probe_for_restarted_voters(context) || self.resign_if_commit_is_stalled(context) || self.resign_if_entries_are_refused(context) {
+        if self.probe_for_restarted_voters(context)
+            || self.resign_if_commit_is_stalled(context)
+            || self.resign_if_entries_are_refused(context)
+        {
             return;
         }
         let Some(leadership) = &self.leadership else { return };

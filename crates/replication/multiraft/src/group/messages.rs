@@ -192,6 +192,8 @@ impl Group {
                     envelope.body = self.create_pre_vote_grant(context, &recipient, commit);
                 }
                 Body::AppendAccepted { .. } => batch = self.durability.entry_batch,
+                // It only denies a later term, so a hung disk need not delay it.
+                Body::ReadProbeResponse { context } if *context & CONFIRMATION_CONTEXT_BIT != 0 => batch = 0,
                 Body::ReadProbe { .. } if !self.configuration.is_voter(recipient.replica) => continue,
                 _ => {}
             }

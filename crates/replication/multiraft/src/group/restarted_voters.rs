@@ -46,15 +46,18 @@ impl Group {
     /// replica has stepped down, because they are no majority.
     pub(super) fn probe_for_restarted_voters(&mut self, context: &mut Context) -> bool {
         let process_count = context.peers.get_process_count();
-        if !self.has_unconfirmed_voter(context) {
-            self.confirmed_process_count = process_count;
+        let has_unconfirmed_voter = self.has_unconfirmed_voter(context);
+        let Some(leadership) = &mut self.leadership else { return false };
+        if !has_unconfirmed_voter {
+            (self.confirmed_process_count, leadership.probe_tick) = (process_count, None);
             return false;
         }
+        let has_timed_out = context.tick > *leadership.probe_tick.get_or_insert(context.tick) + context.quorum_ticks;
         let can_confirm = |voter: &GroupMember| {
             voter.replica == self.raft.id
                 || (context.peers.is_reachable(voter) && !self.is_unconfirmed_voter(context, voter))
         };
-        if !self.configuration.has_quorum(can_confirm) {
+        if has_timed_out || !self.configuration.has_quorum(can_confirm) {
             tracing::debug!(group = %self.id, "stepping down, because the majority depends on a restarted voter");
             self.raft.become_follower(self.raft.term, INVALID_ID);
             return true;
@@ -67,7 +70,13 @@ impl Group {
     }
 
     /// Records that `replica` was in `term` after this node had seen `process_count` processes of its peers.
-    pub(super) fn record_confirmation(&mut self, context: &mut Context, replica: ReplicaId, term: u64, process_count: u64) {
+    pub(super) fn record_confirmation(
+        &mut self,
+        context: &mut Context,
+        replica: ReplicaId,
+        term: u64,
+        process_count: u64,
+    ) {
         let Some(follower) = self.find_follower(term, replica) else { return };
         follower.confirmed_process_count = follower.confirmed_process_count.max(process_count);
         let Some(leadership) = &self.leadership else { return };

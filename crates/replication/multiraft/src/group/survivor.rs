@@ -98,7 +98,10 @@ impl Group {
                 let (to, term) = (self.raft.id, self.raft.term + term_offset);
                 for voter in self.list_lost_voters(context).into_iter().flatten() {
                     if self.raft.state == state {
-                        self.step_raft(context, Message { msg_type, from: voter.replica, to, term, ..Message::default() });
+                        self.step_raft(
+                            context,
+                            Message { msg_type, from: voter.replica, to, term, ..Message::default() },
+                        );
                     }
                 }
             }

@@ -20,7 +20,9 @@ use super::files::{
     sum_unshared_lengths,
 };
 use super::links::link_shared_files;
-use super::{Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_lease_response, decode_message, encode_message};
+use super::{
+    Chunk, Operation, RateLimiter, Snapshot, SnapshotCall, decode_lease_response, decode_message, encode_message,
+};
 use crate::record::StoredCheckpoint;
 use crate::shared::{Registry, Shared};
 use crate::wire::{Position, SNAPSHOT_SERVICE};
@@ -390,7 +392,12 @@ impl Fetcher {
         self.shared.runtime.run_blocking(Pool::Disk, job).await
     }
 
-    async fn call<T: DeserializeOwned>(&self, fetch: &Fetch, source: NodeId, operation: Operation) -> anyhow::Result<T> {
+    async fn call<T: DeserializeOwned>(
+        &self,
+        fetch: &Fetch,
+        source: NodeId,
+        operation: Operation,
+    ) -> anyhow::Result<T> {
         let response = self.call_with_retries(fetch, source, operation).await?;
         decode_message::<Option<T>>(&response)?.context("the source has refused")
     }

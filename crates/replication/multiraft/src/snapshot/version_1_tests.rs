@@ -26,8 +26,11 @@ fn calls_keep_their_bytes() {
 #[test]
 fn responses_keep_their_bytes() {
     let create_snapshot = |state| {
-        let checkpoint =
-            StoredCheckpoint::create_initial(crate::wire::Position { index: 303, term: 4 }, Arc::new(create_configuration()), state);
+        let checkpoint = StoredCheckpoint::create_initial(
+            crate::wire::Position { index: 303, term: 4 },
+            Arc::new(create_configuration()),
+            state,
+        );
         Some(Snapshot { descriptor: Bytes::from_static(b"descriptor"), checkpoint: Arc::new(checkpoint) })
     };
     let state = Checkpoint { data: Bytes::from_static(b"state"), files: vec!["a.segment".into()] };

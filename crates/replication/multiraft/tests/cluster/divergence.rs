@@ -20,8 +20,9 @@ async fn assert_diverged_logs_halt(cluster: &Cluster, later_count: usize) {
     cluster.forget_commits_above(GROUP, 0);
     cluster.get_host(2).get_disk().restore_image(&image);
     [1, 2].into_iter().for_each(|node| cluster.start(node));
-    cluster.write_many(GROUP, later_count).await;
+    cluster.write_many(GROUP, 1).await;
     assert_eq!(get_election(1), lost_election);
+    cluster.write_many(GROUP, later_count - 1).await;
     cluster.sleep(2_000).await;
     cluster.start(3);
     let is_halted = |node| cluster.find_replica(node, GROUP).is_some_and(|replica| replica.is_halted());
@@ -44,7 +45,8 @@ fn a_diverged_log_halts_although_the_other_branch_is_compacted() {
     run_group(Tuning::create_for_small_logs(), async |cluster| {
         for node in cluster.list_nodes() {
             let identity = cluster.find_node(node).unwrap().get_identity().clone();
-            let raise_version = async move { identity.raise_cluster_version(raftsearch_model::FormatVersion::V6).await };
+            let raise_version =
+                async move { identity.raise_cluster_version(raftsearch_model::FormatVersion::V6).await };
             assert_eq!(cluster.get_host(node).run(raise_version).await, Some(true));
         }
         assert_diverged_logs_halt(cluster, 1_000).await;

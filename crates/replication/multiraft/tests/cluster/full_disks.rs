@@ -95,7 +95,7 @@ fn a_deletion_that_full_followers_refuse_causes_no_election_and_blocks_no_drop()
     run_group(Tuning::default(), async |cluster| {
         exhaust_followers(cluster).await;
         cluster.sleep(30_000).await;
-        assert_eq!(raftsearch_multiraft::get_election_number(cluster.get_replica(1, GROUP).get_durable_vote().0), 1);
+        assert_eq!(get_election_number(cluster.get_replica(1, GROUP).get_durable_vote().0), 1);
         assert!(commit_with_retries(cluster, DROP_COMMAND).await);
     });
 }
@@ -107,7 +107,8 @@ fn assert_deletion_succeeds_behind_large_write(node_count: u64, full_nodes: &[u6
         cluster.wait_until_converged(GROUP, &nodes).await;
         fill_disks(cluster, full_nodes, 10).await;
         assert!(!try_commit(cluster, 1, &vec![0; 4 << 20]).await);
-        assert_eq!(cluster.get_replica(1, GROUP).get_last_term_and_index(), (1, 2));
+        let (term, index) = cluster.get_replica(1, GROUP).get_last_term_and_index();
+        assert_eq!((get_election_number(term), index), (1, 2));
         assert!(commit_with_retries(cluster, DELETION_PREFIX).await, "the deletion is blocked");
         cluster.wait_until_converged(GROUP, &nodes).await;
     });
@@ -213,7 +214,7 @@ fn an_entry_that_the_only_live_follower_cannot_store_blocks_no_deletion_and_no_r
                 assert!(!try_commit(cluster, 1, &entry).await);
                 cluster.sleep(1000).await;
             }
-            assert_eq!(raftsearch_multiraft::get_election_number(cluster.get_replica(1, GROUP).get_durable_vote().0), 2);
+            assert_eq!(get_election_number(cluster.get_replica(1, GROUP).get_durable_vote().0), 2);
             assert!(commit_with_retries(cluster, DELETION_PREFIX).await, "the deletion is blocked");
             [1, 2].into_iter().for_each(|node| cluster.get_host(node).kill());
             [1, 2].into_iter().for_each(|node| cluster.start(node));
@@ -297,7 +298,7 @@ fn a_crash_during_a_withdrawal_loses_no_committed_entry() {
             cluster.wait_until("node 1 campaigns", || !cluster.get_replica(1, GROUP).is_leader()).await;
             cluster.sleep(delay_ms).await;
             let (term, _) = cluster.get_replica(1, GROUP).get_last_term_and_index();
-            last_terms.borrow_mut().insert(term);
+            last_terms.borrow_mut().insert(get_election_number(term));
             cluster.get_host(1).kill();
             cluster.get_host(2).get_disk().set_available_bytes(None);
             cluster.heal();

@@ -209,13 +209,16 @@ fn malformed_frames_are_dropped() {
     const FRAME_SERVICE: u8 = 1;
     const SNAPSHOT_SERVICE: u8 = 2;
     const START_GROUP_TAG: u8 = 0x7b;
+    /// `Removed` and `Halt` have no fields, so random bytes can form these valid messages, which stop a replica.
+    const STOPPING_VARIANTS: [u8; 2] = [12, 13];
     run_with_spare_node(1, Tuning::default(), async |cluster| {
         let (sender, mut generator) = (cluster.find_node(4).unwrap(), cluster.simulation.create_generator());
         for round in 0..2_000 {
-            let body: Vec<u8> = match round {
+            let mut body: Vec<u8> = match round {
                 0 => vec![START_GROUP_TAG; 1 << 20],
                 _ => (0..generator.random_range(0..60)).map(|_| generator.random::<u8>() >> (round % 8)).collect(),
             };
+            body.retain(|byte| !STOPPING_VARIANTS.contains(byte));
             let watermark = sender.get_identity().create_watermark(1).unwrap();
             let frame = [&watermark[..], &[1, 0], &body].concat();
             sender.get_transport().send(1, Lane::Replication, FRAME_SERVICE, &frame).unwrap();

@@ -77,7 +77,10 @@ fn a_large_entry_on_a_slow_network_commits_without_an_election() {
             let conditions = LinkConditions { bytes_per_second: Some(bytes_per_second), ..Default::default() };
             cluster.simulation.get_network().set_conditions(conditions);
             cluster.propose(1, GROUP, 8 << 20).await.unwrap();
-            assert_eq!(raftsearch_multiraft::get_election_number(cluster.get_replica(1, GROUP).get_durable_vote().0), 1);
+            assert_eq!(
+                raftsearch_multiraft::get_election_number(cluster.get_replica(1, GROUP).get_durable_vote().0),
+                1
+            );
         });
     }
 }

@@ -73,7 +73,9 @@ impl Workload<'_> {
             }
             FaultSequence::FailedSnapshotSync if replica_count >= 2 => self.fail_snapshot_syncs().await?,
             FaultSequence::RollbackAfterCrash if replica_count >= 3 => self.roll_back_after_crash(injector).await?,
-            FaultSequence::RollbackBesidePausedLeader if replica_count == 3 => self.roll_back_beside_paused_leader().await?,
+            FaultSequence::RollbackBesidePausedLeader if replica_count == 3 => {
+                self.roll_back_beside_paused_leader().await?
+            }
             FaultSequence::RollbackBeforeGrowth if node_count == 1 => self.roll_back_before_growth().await?,
             FaultSequence::IsolationAfterGrowth if cluster.list_all_members().len() == 1 => {
                 self.isolate_after_growth().await?

@@ -104,8 +104,9 @@ impl Workload<'_> {
         cluster.keep_stopped(&witness, write_many(&leader, max_count)).await?;
         let has_stopped_or_resumed =
             || cluster.find_replica(witness.id, group).is_some_and(|replica| replica.is_halted() || replica.is_ready());
-        cluster.simulation.wait_until(PROGRESS_TIMEOUT, has_stopped_or_resumed).await;
-        if !cluster.find_replica(witness.id, group).is_some_and(|replica| replica.is_halted()) {
+        if !cluster.simulation.wait_until(PROGRESS_TIMEOUT, has_stopped_or_resumed).await
+            || !cluster.find_replica(witness.id, group).is_some_and(|replica| replica.is_halted())
+        {
             cluster.report_violation("divergence", format!("group {group} has not halted on node {}", witness.id));
         }
         metrics::counter!("simulator_diverged_logs_total").increment(1);
