@@ -73,7 +73,8 @@ def reembed_documents(
         ValueError: If a document has chunks, and `embed_chunks` is None, or if `source` is `target`.
         CursorExpiredError: If deletions were missed, or `target` lost writes. Start again with an empty `target`.
         VersionConflictError: If `target` has copies from another source, or without `cursor`, a document that
-            `source` lacks. With an API key that cannot search `target`, also if a copy was edited or deleted there.
+            `source` lacks. Also if a document of `source` is copied again after its deletion in `target`, or with an API
+            key that cannot search `target`, after an edit there.
         ApiError: If `target` refused a document, or is not the collection of `cursor`.
     """
     # A feed from the beginning has no deletion of a document that an earlier call wrote. So a new copy fences the puts
@@ -154,14 +155,19 @@ def reembed_documents(
                 lines[index] for index, error in write_copies(lines).items() if resolve_conflict(lines[index], error)
             ]
 
+    def is_edited_in_target(line: BulkLine) -> bool:
+        """Return whether a user is known to have written the document of `line` since its earlier copy."""
+        if not is_target_readable():
+            message = f"id {line['id']!r} was edited or deleted in `target` after an earlier copy; if `target` was "
+            message += "emptied, call without `cursor` and with an API key that has the action `search` on it"
+            raise VersionConflictError("version_conflict", message)
+        return bool(state.target_empty_at) or target.get(line["id"], tenant=line["tenant"]) is not None
+
     def resolve_conflict(line: BulkLine, conflict: ApiError) -> bool:
         """Return whether to send `line` again, because a later copy has fenced it although it is current."""
         nonlocal has_more
-        if f"version {line['source_version']} was already copied" in conflict.message:
-            if line["op"] == "put" and not is_target_readable():
-                message = f"id {line['id']!r} was edited or deleted in `target` after an earlier copy; if `target` was "
-                message += "emptied, call without `cursor` and with an API key that has the action `search` on it"
-                raise VersionConflictError(conflict.code, message)
+        is_repetition = f"version {line['source_version']} was already copied" in conflict.message
+        if is_repetition and (line["op"] == "delete" or is_edited_in_target(line)):
             return False
         current = source.get(line["id"], tenant=line["tenant"])
         is_fenced = bool(_GENERATION_PATTERN.search(conflict.message))
@@ -171,6 +177,10 @@ def reembed_documents(
             return False
         if is_fenced or line["op"] == "delete":
             return is_fenced
+        if is_repetition:
+            # A user may have deleted it. Or `target` was emptied while `source` lacked it, before a rollback of `source`.
+            message = f"id {line['id']!r} was deleted in `target` after an earlier copy, but `source` has it; "
+            raise VersionConflictError(conflict.code, message + "delete it in `source` too, or use an empty `target`")
         # A copy of a higher version than the source has now is of another collection or history.
         message = f"`target` has a copy of id {line['id']!r} from another source; use an empty `target`"
         raise VersionConflictError(conflict.code, message)
