@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-use raftsearch_multiraft::Tuning;
+use raftsearch_multiraft::{Tuning, get_election_number};
 use raftsearch_runtime::Pool;
 use raftsearch_simulation::LinkConditions;
 
