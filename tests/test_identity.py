@@ -91,26 +91,26 @@ def test_drained_sole_founder_founds_no_cluster_at_another_address():
         assert len(cluster.read_json("/v1/cluster")["nodes"]) == 2
 
 
-def test_adopt_releases_a_copy_that_waits_for_a_lost_member(tmp_path):
+def test_copy_waits_for_a_lost_member_until_that_starts_empty(tmp_path):
     with Cluster() as cluster:
         collection = cluster.create_collection()
         cluster.write_bulk(collection, [{"id": "1"}])
         cluster.stop_all_nodes()
-        copy_directory(cluster.get_data_directory(1), tmp_path / "copy")
-        copy_directory(tmp_path / "copy", cluster.get_data_directory(1))
+        directory = cluster.get_data_directory(1)
+        copy_directory(directory, tmp_path / "copy")
+        copy_directory(tmp_path / "copy", directory)
+        cluster.erase_directory(3)
         for node in (1, 2):
             cluster.start_node(node)
-        assert poll_until(lambda: "raftsearch adopt" in cluster.read_log(1), 20)
-        assert "is in use" in run_command("adopt", "--data-dir", cluster.get_data_directory(1)).stderr
-        cluster.stop_node(1)
-        cluster.adopt_directory(1)
-        cluster.start_node(1)
+        assert poll_until(lambda: "the data directory is a copy" in cluster.read_log(1), 20)
+        assert "is in use" in run_command("adopt", "--data-dir", directory, "--address", "search7:7801").stderr
+        cluster.start_node(3)
         cluster.wait_until_ready()
         assert list(cluster.scroll_documents(collection)) == ["1"]
 
 
 def test_adopt_refuses_a_directory_without_a_node_and_creates_nothing(tmp_path):
-    result = run_command("adopt", "--data-dir", tmp_path / "missing")
+    result = run_command("adopt", "--data-dir", tmp_path / "missing", "--address", "search7:7801")
     assert result.returncode == 1
     assert "is not the data directory of a cluster's member" in result.stderr
     assert not list(tmp_path.iterdir())

@@ -11,20 +11,19 @@ use crate::output::print_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The data directory of a stopped node, or with --address an empty directory that replaces it.
+    /// The data directory of a stopped node, or an empty directory that replaces it.
     #[arg(long, value_name = "DIR", env = "RAFTSEARCH_DATA_DIR")]
     data_dir: PathBuf,
-    /// The address that peers dial from now on, as the node's settings spell it [default: unchanged].
+    /// The address that peers dial from now on, as the node's settings spell it.
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_dial_address)]
-    address: Option<String>,
+    address: String,
 }
 
 pub async fn run(Arguments { data_dir, address }: Arguments) -> Result<()> {
-    let location = address.as_ref().map_or("its recorded address", String::as_str).to_owned();
-    let node = adopt_directory(&create_runtime(), &data_dir, address)?;
+    let node = adopt_directory(&create_runtime(), &data_dir, &address)?;
     let node = node.map_or("the node that starts on it".to_owned(), |id| format!("node {id}"));
     Ok(print_line(format_args!(
-        "{} is now the data directory of {node} at {location}. Start the node, and never its original again.",
+        "{} is now the data directory of {node} at {address}. Start the node, and never its original again.",
         data_dir.display()
     ))?)
 }

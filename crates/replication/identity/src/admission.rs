@@ -39,7 +39,7 @@ impl State {
                  directory; restart node {node} with --join {} instead of --initial-cluster",
                 message.address
             ))
-        } else if self.directory_state.waits_for_all_members() && !self.peers.contains_key(&message.sender) {
+        } else if self.directory_state.is_waiting_copy() && !self.peers.contains_key(&message.sender) {
             Err(format!("node {node} accepts no new node while its copied or moved data directory is unconfirmed"))
         } else {
             Ok(())

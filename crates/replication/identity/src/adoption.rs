@@ -16,44 +16,28 @@ const FILE_NAME: &str = "adopted-address";
 /// What a directory may contain if no node has used it.
 const EMPTY_DIRECTORY_NAMES: [&str; 3] = ["lost+found", "lock", FILE_NAME];
 
-/// Records the present files of `directory`, and `address` if there is one, as those of its node. It returns that node's
-/// id, or `None` for an empty directory, which needs `address`. The next start is then an ordinary one, so a peer that has
-/// seen later state still rejects it. This blocks.
-pub fn adopt_directory(
-    runtime: &Runtime,
-    directory: &Path,
-    address: Option<String>,
-) -> Result<Option<NodeId>, IdentityError> {
+/// Records that `directory` is the one of its node at `address`. It returns that node's id, or `None` for an empty directory.
+/// A directory with data then starts once every other member has stored the adoption. This blocks.
+pub fn adopt_directory(runtime: &Runtime, directory: &Path, address: &str) -> Result<Option<NodeId>, IdentityError> {
     let create_error = || IdentityError::NotAMember(directory.to_owned());
     let names = runtime.disk.list_directory(directory).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => create_error(),
         _ => error.into(),
     })?;
     let is_empty = names.iter().all(|name| EMPTY_DIRECTORY_NAMES.contains(&name.as_str()));
-    if !(has_data(runtime, directory)? || is_empty && address.is_some()) {
+    if !(is_empty || has_data(runtime, directory)?) {
         return Err(create_error());
     }
     let _lock = lock_directory(runtime, directory)?;
-    let mut node_id = None;
-    if !is_empty {
-        let (mut files, identity) = IdentityFiles::open(runtime, directory)?;
-        let identity = identity.filter(|identity| identity.is_confirmed || address.is_some());
-        let mut identity = identity.ok_or_else(create_error)?;
-        identity.file_identity = files.file_identity;
-        let history = &mut identity.address_history;
-        if identity.is_confirmed && address.is_some() && address != history.own_address {
-            history.former_addresses.extend(std::mem::replace(&mut history.own_address, address.clone()));
-        }
-        files.save(&identity)?;
-        node_id = Some(identity.node_id);
-    }
-    if let Some(address) = address {
-        remove_adoption(runtime, directory)?;
-        let file = runtime.disk.create_file(&directory.join(FILE_NAME))?;
-        file.write_all_at(address.as_bytes(), 0)?;
-        file.sync()?;
-        runtime.disk.sync_directory(directory)?;
-    }
+    let node_id = match is_empty {
+        true => None,
+        false => Some(IdentityFiles::open(runtime, directory)?.1.ok_or_else(create_error)?.node_id),
+    };
+    remove_adoption(runtime, directory)?;
+    let file = runtime.disk.create_file(&directory.join(FILE_NAME))?;
+    file.write_all_at(address.as_bytes(), 0)?;
+    file.sync()?;
+    runtime.disk.sync_directory(directory)?;
     Ok(node_id)
 }
 

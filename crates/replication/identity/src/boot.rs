@@ -53,7 +53,7 @@ impl Boot {
     ) -> Arc<Self> {
         let OpenDirectory { files, identity, data_path, wal, is_adopted } = directory;
         let watermark = identity.history.current;
-        let mut state = State { is_adopted, ..State::new(Arc::clone(&config), identity, files.file_identity) };
+        let mut state = State::new(Arc::clone(&config), identity, files.file_identity, is_adopted);
         if is_adopted {
             state.record_own_adoption(runtime.clock.get_unix_time_ms());
         }

@@ -46,7 +46,8 @@ impl IdentityConfig {
         Ok(())
     }
 
-    pub(crate) fn get_advertise_address(&self) -> &str {
+    /// Returns the address that peers dial.
+    pub fn get_advertise_address(&self) -> &str {
         let configured = self.advertise_address.as_ref().or_else(|| self.initial_cluster.get(&self.node_id));
         configured.unwrap_or(&self.listen_address)
     }

@@ -12,7 +12,7 @@ use crate::identity::Identity;
 /// Why a directory may not be its node's current one. A completed start makes it [`Self::Confirmed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DirectoryState {
-    /// It has the files and the address of its last start or adoption.
+    /// It has the files and the address of its last start.
     Confirmed,
     /// The settings name an unknown peer, so it may belong to another cluster. It waits for one member.
     UnknownPeer,
@@ -21,18 +21,26 @@ pub(crate) enum DirectoryState {
     /// It has another address, so it may be a clone. It dials no recorded address and waits for every member, and only
     /// members that have moved with it answer.
     Moved,
+    /// It is copied or moved, and the operator has adopted it. It waits until every member has stored its boot, because one
+    /// that has not could form a majority with the original.
+    Adopted,
 }
 
 impl DirectoryState {
-    pub fn waits_for_all_members(self) -> bool {
+    /// Returns whether the original may still matter, so that peers must not store this directory's boot yet.
+    pub fn is_waiting_copy(self) -> bool {
         matches!(self, Self::Copied | Self::Moved)
+    }
+
+    pub fn waits_for_all_members(self) -> bool {
+        self.is_waiting_copy() || self == Self::Adopted
     }
 }
 
 /// The addresses that a directory knows besides those of its peers. It is stored from version 3 on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct AddressHistory {
-    /// The advertised address of the last completed start, or that of a later adoption.
+    /// The advertised address of the last completed start.
     pub own_address: Option<String>,
     /// The peer addresses in the settings of the last completed start.
     pub configured_addresses: BTreeSet<String>,
@@ -56,7 +64,12 @@ impl Identity {
     }
 
     /// Classifies a start with `config`, whose first identity file has `file_identity`.
-    pub fn classify_directory(&self, config: &IdentityConfig, file_identity: FileIdentity) -> DirectoryState {
+    pub fn classify_directory(
+        &self,
+        config: &IdentityConfig,
+        file_identity: FileIdentity,
+        is_adopted: bool,
+    ) -> DirectoryState {
         let AddressHistory { own_address, configured_addresses, former_addresses, .. } = &self.address_history;
         let known =
             BTreeSet::from_iter(self.iter_member_addresses().chain(configured_addresses).chain(former_addresses));
@@ -68,7 +81,9 @@ impl Identity {
             Some(address) => (address != config.get_advertise_address(), false),
             None => (is_copy && has_unknown_peer && !self.has_configured_member(config), !self.watermarks.is_empty()),
         };
-        if has_moved {
+        if is_adopted && (has_moved || is_copy) {
+            DirectoryState::Adopted
+        } else if has_moved {
             DirectoryState::Moved
         } else if is_copy {
             DirectoryState::Copied

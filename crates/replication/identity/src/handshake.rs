@@ -158,7 +158,7 @@ impl Boot {
             let state = self.state.lock();
             let is_original = state.identity.address_history.original_addresses.contains(&address);
             state.is_active()
-                && (state.directory_state.waits_for_all_members()
+                && (state.directory_state.is_waiting_copy()
                     || (!is_original && state.peers.values().all(|peer| peer.verified.is_none())))
         };
         while is_needed() {
@@ -242,7 +242,7 @@ impl Boot {
                 "refused a peer's handshake message"
             );
         }
-        Ok(self.create_message(Some(message.sender), message.needs_description).await.unwrap_or_default())
+        Ok(self.create_message(Some(message.sender), message.requests_description()).await.unwrap_or_default())
     }
 
     /// Returns an encoded handshake message once all that it says is durable.

@@ -74,6 +74,11 @@ impl HandshakeMessage {
         self.needs_description && matches!(self.status, ClusterStatus::Member(_))
     }
 
+    /// Returns whether the reply needs the description. An adopted directory learns from it which members it waits for.
+    pub fn requests_description(&self) -> bool {
+        self.needs_description || self.extension.is_adopted
+    }
+
     pub fn encode(&self) -> Bytes {
         match self.versions {
             Some(versions) if self.extension != HandshakeExtension::default() => {

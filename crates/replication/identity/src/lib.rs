@@ -15,6 +15,7 @@
 //! - A process is verified only once it has answered at its address, and it replaces no connected one at another address.
 //! - A node changes its address only by [`adopt_directory`], or together with every other member. In the latter case the
 //!   cluster may be a clone. It gets a new incarnation, refuses nodes of any other, and never dials the earlier addresses.
+//! - An adopted directory with data is used only once every member has stored its boot, which contradicts the original.
 //! - A node that knows of an adoption accepts that id at no other address, whatever its peers or the metadata report.
 //! - A directory whose settings name an unknown peer is used only after a member has checked it.
 //! - In a cluster of several nodes, each node's settings name another node, so none can found a cluster alone.

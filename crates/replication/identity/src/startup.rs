@@ -149,10 +149,12 @@ impl Startup {
             DirectoryState::UnknownPeer => "the settings name a peer that the data directory does not know; waiting for a \
                 member of its cluster. If the directory is the right one, name a member in --join, or use the previous settings"
                 .to_owned(),
-            DirectoryState::Copied => format!(
-                "the data directory is a copy; waiting for every member to confirm that it is current. If they cannot, \
-                 and no later state of this node exists, stop it and run `{command}`"
-            ),
+            DirectoryState::Copied => "the data directory is a copy; waiting for every member to confirm that it is current. \
+                If one is lost, drain it, or start either node on an empty directory"
+                .to_owned(),
+            DirectoryState::Adopted => "the data directory is adopted; waiting for every member to store that. If one is \
+                lost, drain it, or start either node on an empty directory"
+                .to_owned(),
             DirectoryState::Moved => format!(
                 "the data directory has another address than at its last start, so it may be a clone; waiting for every \
                  member at a new address. If this node replaces its original, stop it and run `{command} --address {}`",

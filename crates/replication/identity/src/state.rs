@@ -29,6 +29,8 @@ pub(crate) struct PeerState {
     pub verified: Option<(DiskId, BootId)>,
     /// The peer's process that has verified this boot.
     pub verified_by: Option<BootId>,
+    /// A process of the peer has verified this boot, and so has stored it.
+    pub has_stored_boot: bool,
     /// The verified process that a later one with the same disk id has replaced.
     pub replaced_boot: Option<BootId>,
     /// The peer's disk whose watermarks have been compared with this disk's history.
@@ -105,9 +107,20 @@ pub(crate) enum NextStep {
 }
 
 impl State {
-    pub fn new(config: Arc<IdentityConfig>, identity: Identity, file_identity: FileIdentity) -> Self {
+    pub fn new(
+        config: Arc<IdentityConfig>,
+        mut identity: Identity,
+        file_identity: FileIdentity,
+        is_adopted: bool,
+    ) -> Self {
         let mut addresses = identity.addresses.clone();
-        let directory_state = identity.classify_directory(&config, file_identity);
+        let directory_state = identity.classify_directory(&config, file_identity, is_adopted);
+        if directory_state == DirectoryState::Adopted {
+            let history = &mut identity.address_history;
+            history
+                .former_addresses
+                .extend(history.own_address.clone().filter(|it| it != config.get_advertise_address()));
+        }
         if directory_state == DirectoryState::Moved {
             addresses.values_mut().for_each(String::clear);
         }
@@ -126,7 +139,7 @@ impl State {
             are_members_complete: false,
             departed_peers: BTreeSet::new(),
             directory_state,
-            is_adopted: false,
+            is_adopted,
             pending_callbacks: BTreeMap::new(),
             other_disks: BTreeSet::new(),
             reported_departures: BTreeMap::new(),
@@ -149,7 +162,7 @@ impl State {
         }
         let previous_state = std::mem::replace(&mut self.directory_state, DirectoryState::Confirmed);
         let own_address = self.config.get_advertise_address();
-        if previous_state.waits_for_all_members() {
+        if previous_state.is_waiting_copy() {
             for (&node, peer) in &self.peers {
                 self.identity.addresses.entry(node).and_modify(|address| address.clone_from(&peer.address));
                 peer.wake.notify_one();
@@ -246,7 +259,10 @@ impl State {
     /// Returns the peers whose watermarks start-up still waits for.
     pub fn list_unchecked_peers(&self) -> Vec<NodeId> {
         let is_member = |node| !self.reported_departures.values().any(|departed| departed.contains(node));
-        let is_unchecked = |peer: &PeerState| peer.checking_disk.is_none() || peer.is_refusing();
+        let is_unchecked = |peer: &PeerState| {
+            let misses_adoption = self.directory_state == DirectoryState::Adopted && !peer.has_stored_boot;
+            peer.checking_disk.is_none() || peer.is_refusing() || misses_adoption
+        };
         let unchecked = self.peers.iter().filter(|(node, peer)| is_unchecked(peer) && is_member(*node));
         unchecked.map(|(&node, _)| node).collect()
     }
@@ -271,7 +287,7 @@ impl State {
             address: self.config.get_advertise_address().to_owned(),
             history: self.identity.history.clone(),
             status: self.get_cluster_status(),
-            needs_description: !self.identity.is_confirmed || self.directory_state.waits_for_all_members(),
+            needs_description: !self.identity.is_confirmed || self.directory_state.is_waiting_copy(),
             description: bootstrap_record.map(|bootstrap_record| ClusterDescription {
                 bootstrap_record: bootstrap_record.clone(),
                 addresses: addresses.collect(),
@@ -318,7 +334,7 @@ impl State {
             self.advance_bootstrap(message, dialed_address.is_some())?;
         }
         if let Some(peer) = self.peers.get_mut(&sender) {
-            peer.needs_description = message.needs_description;
+            peer.needs_description = message.requests_description();
         }
         let (ClusterStatus::Member(own_id), &ClusterStatus::Member(sender_id)) =
             (self.get_cluster_status(), &message.status)
@@ -354,7 +370,7 @@ impl State {
         (peer.checking_boot, peer.is_silent, peer.ping_start_time) = (Some(sender_boot.boot_id), false, None);
         (peer.newest_version, peer.unverified_request) = (Some(message.get_versions().newest), None);
         if message.verified_boot == Some(own_boot.boot_id) {
-            peer.verified_by = Some(sender_boot.boot_id);
+            (peer.verified_by, peer.has_stored_boot) = (Some(sender_boot.boot_id), true);
         }
         // A stored boot of the copy would contradict its original, to which the operator can still return.
         if message.is_from_waiting_copy() {

@@ -204,7 +204,7 @@ fn earlier_directory_of_an_adopted_node_does_not_replace_it() {
             }
             let runtime = host.start();
             runtime.disk.create_directory(&config.data_directory).unwrap();
-            adopt_directory(&runtime, &config.data_directory, config.advertise_address.clone()).unwrap();
+            adopt_directory(&runtime, &config.data_directory, config.get_advertise_address()).unwrap();
             cluster.start_with_config(SPARE_HOST, config.clone());
             wait_until_heard(&cluster, &[SPARE_HOST], 2).await;
             host.kill();
@@ -217,12 +217,40 @@ fn earlier_directory_of_an_adopted_node_does_not_replace_it() {
     }
 }
 
-/// Moves node 2 to the spare host while node 1 is down, and stops it there. Returns its settings.
+#[test]
+fn adopted_copy_waits_until_each_member_has_stored_its_adoption_or_has_left() {
+    for (has_joined_later, is_drained) in [(false, false), (true, false), (false, true)] {
+        let cluster = create_cluster(1, FormatVersion::V5);
+        cluster.simulation.block_on(async {
+            start_original(&cluster).await;
+            cluster.hosts[2].kill();
+            let absent_node = if has_joined_later { 3 } else { 1 };
+            cluster.start_node(absent_node);
+            cluster.wait_until_linked(&[0, absent_node]).await;
+            cluster.hosts[absent_node].kill();
+            cluster.hosts[SPARE_HOST].get_disk().restore_files(&cluster.hosts[2].get_disk().create_image());
+            let config = create_spare_config(&cluster, 2, 0);
+            cluster.adopt_and_start(SPARE_HOST, config.clone());
+            cluster.assert_start_waits(SPARE_HOST).await;
+            cluster.start_with_config(SPARE_HOST, config);
+            cluster.assert_start_waits(SPARE_HOST).await;
+            match is_drained {
+                true => cluster.get_identity(0).remove_peer(absent_node as u64),
+                false => cluster.start_node(absent_node),
+            }
+            wait_until_heard(&cluster, &[SPARE_HOST], if is_drained { 1 } else { 2 + usize::from(has_joined_later) })
+                .await;
+            assert!(cluster.find_files(SPARE_HOST, "quarantine").is_empty());
+        });
+    }
+}
+
+/// Replaces node 2 by an empty directory on the spare host while node 1 is down, and stops it there. Returns its settings.
 async fn adopt_while_peer_is_down(cluster: &Cluster) -> IdentityConfig {
     start_original(cluster).await;
     cluster.hosts[1..3].iter().for_each(|host| host.kill());
-    cluster.hosts[SPARE_HOST].get_disk().restore_files(&cluster.hosts[2].get_disk().create_image());
     let config = create_spare_config(cluster, 2, 0);
+    cluster.hosts[SPARE_HOST].start().disk.create_directory(&config.data_directory).unwrap();
     cluster.adopt_and_start(SPARE_HOST, config.clone());
     wait_until_heard(cluster, &[SPARE_HOST], 1).await;
     cluster.get_identity(SPARE_HOST).finish_adoption().await;

@@ -109,7 +109,7 @@ fn running_process_yields_to_a_copy_only_if_most_peers_have_chosen_the_copy() {
             cluster.hosts[3].get_disk().restore_image(&cluster.hosts[2].get_disk().create_image());
             cluster.adopt_and_start(3, IdentityConfig { node_id: 2, ..cluster.create_config(3) });
             cluster.simulation.sleep(10 * SECOND).await;
-            assert!(cluster.get_identity(3).get_transport().is_connected(0));
+            assert_eq!(cluster.get_node(3).is_some(), is_chosen_by_all);
             cluster.hosts[2].resume();
             cluster.simulation.sleep(10 * SECOND).await;
             assert_eq!(cluster.get_identity(2).create_watermark(1).is_none(), is_chosen_by_all);
