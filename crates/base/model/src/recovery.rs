@@ -18,6 +18,9 @@ pub struct RecoveryRequest {
     pub damaged_nodes: Vec<NodeId>,
     /// Whether to carry out the recovery. Without it, the response only describes what would be done.
     pub accept_data_loss: bool,
+    /// Whether to carry it out before `wait_seconds` have passed, so that the retry of a write may apply again.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub accept_repeated_writes: bool,
     /// Keeps this node's copies of the shards that would be skipped, and of diverged groups. If it has no copy of a skipped
     /// shard, keeps its current replicas instead of those with the newest logs.
     #[schema(value_type = Option<u64>)]
@@ -63,6 +66,9 @@ pub struct RecoveryReport {
     pub executed: bool,
     /// The affected groups, including those that an interrupted attempt has recovered already.
     pub groups: Vec<GroupRecovery>,
+    /// The time until the idempotency keys that the recovery would lose have expired. Until then it is refused.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub wait_seconds: u64,
     /// One message for each shard that is left as it is, because only damaged or removed replicas have its data.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<String>,
@@ -75,4 +81,8 @@ pub struct RecoveryReport {
     /// The `deleted_collections` of those recoveries.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub previous_deleted_collections: Vec<String>,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }

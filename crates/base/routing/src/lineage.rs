@@ -25,6 +25,9 @@ pub struct ReplacedGeneration {
     /// Their ranges, with groups that are numbered from 0.
     #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "ShardMap::is_implied")]
     pub shard_map: Arc<ShardMap>,
+    /// Those that are known to have no idempotency key. It needs version 6.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "BTreeSet::is_empty")]
+    pub keyless_shards: BTreeSet<ShardId>,
 }
 
 impl Serialize for ReplacedGeneration {

@@ -9,6 +9,7 @@ use raftsearch_multiraft::ForcedRecoveryError;
 use raftsearch_protocol::recovery::{Call, Reply};
 use raftsearch_runtime::Instant;
 
+use crate::lost_keys::{check_wait, compute_wait_seconds};
 use crate::plan::{Plan, Step, format_group};
 use crate::survey::Survey;
 use crate::{RETRY_INTERVAL, RecoveryService, call_node};
@@ -26,11 +27,13 @@ pub async fn recover_groups(
     let plan = survey.create_plan().await?;
     let mut report = plan.report.clone();
     if !request.accept_data_loss {
+        report.wait_seconds = compute_wait_seconds(service, &plan);
         report.groups.extend(plan.iter_steps().map(|step| step.description.clone()));
         return Ok(report);
     }
+    check_wait(service, request, &plan)?;
     let mut own_groups = Vec::new();
-    let result = execute_plan(service, &mut survey, plan, &mut own_groups, deadline).await;
+    let result = execute_plan(service, request, &mut survey, plan, &mut own_groups, deadline).await;
     let RecoveryReport { groups, skipped, deleted_collections, .. } = result.map_err(|error| {
         let mut message = format!("the recovery is incomplete: {}; repeat the request", error.message);
         // Below version 4, the report of the repeated request omits these groups.
@@ -46,6 +49,7 @@ pub async fn recover_groups(
 /// Appends each group that it recovers to `own_groups`, also if it fails.
 async fn execute_plan(
     service: &RecoveryService,
+    request: &RecoveryRequest,
     survey: &mut Survey<'_>,
     mut plan: Plan,
     own_groups: &mut Vec<GroupRecovery>,
@@ -54,6 +58,7 @@ async fn execute_plan(
     let compute_report_deadline = || deadline.min(service.member.runtime.now() + EPOCH_REPORT_TIMEOUT);
     // A recovery applies the uncommitted end of a log, which can add collections and nodes, or retire a shard.
     while plan.iter_steps().next().is_some() || !plan.commands.is_empty() {
+        check_wait(service, request, &plan)?;
         store_plan(service, &plan, deadline).await?;
         for command in plan.commands.drain(..).filter(|_| plan.metadata_step.is_none()) {
             propose_with_retries(service, command, deadline).await?;

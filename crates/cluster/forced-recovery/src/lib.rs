@@ -8,18 +8,20 @@ mod execution;
 mod generations;
 mod inventory;
 mod last_copy;
+mod lost_keys;
 mod plan;
 mod record;
 mod splits;
 mod superseded;
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, select};
+use parking_lot::Mutex;
 use raftsearch_context::{MemberContext, decode_descriptor};
 use raftsearch_metadata::compute_index_offset;
 use raftsearch_model::{FormatVersion, LogIndex, NodeId};
@@ -37,6 +39,8 @@ pub use self::execution::recover_groups;
 pub use self::inventory::REPLAY_POLL_INTERVAL;
 use self::inventory::{create_inventory, create_progress};
 pub use self::last_copy::may_have_last_copy;
+use self::lost_keys::Handover;
+pub use self::lost_keys::observe_handovers;
 use self::record::RecordStore;
 pub use self::superseded::{check_epochs_at_start, follow_epochs};
 
@@ -51,6 +55,8 @@ pub struct RecoveryService {
     member: Arc<MemberContext>,
     replicas: Arc<raftsearch_replica::Service>,
     record_store: Arc<RecordStore>,
+    /// When this process has first known of each handover.
+    handover_times: Mutex<BTreeMap<Handover, Instant>>,
 }
 
 impl RecoveryService {
@@ -58,7 +64,7 @@ impl RecoveryService {
     pub fn start(member: Arc<MemberContext>, replicas: Arc<raftsearch_replica::Service>) -> Arc<Self> {
         let disk_budget = member.config.tuning.index.disk_budget.clone();
         let record_store = RecordStore::open(member.runtime.clone(), member.config.data_directory.clone(), disk_budget);
-        let service = Arc::new(Self { member, replicas, record_store });
+        let service = Arc::new(Self { member, replicas, record_store, handover_times: Mutex::default() });
         register_service(&service);
         let weak_member = Arc::downgrade(&service.member);
         service.member.multiraft.set_removal_check(move |group| {

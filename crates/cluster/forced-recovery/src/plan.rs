@@ -13,6 +13,7 @@ use raftsearch_protocol::recovery::{Participant, ReplicaProgress, StoredPlan};
 
 use super::continuation::{continue_stored_plan, find_current_epoch, is_leaving};
 use super::generations::{find_successor, has_lost_replacement, is_replaced, list_unknown_generations};
+use super::lost_keys::{Handover, list_lost_handovers};
 use super::splits::{has_split_ids, restore_splits};
 use super::survey::Round;
 use super::{Call, Inventory, Progress, RecoveryRecord, ReplicaInventory};
@@ -78,6 +79,8 @@ pub(crate) struct Plan {
     pub recording_nodes: Vec<NodeId>,
     /// The groups that seem to need a recovery, but get no step, because their membership differs from the previous round's.
     pub unconfirmed_groups: BTreeSet<GroupId>,
+    /// The handovers from before which the plan loses idempotency keys.
+    pub lost_handovers: BTreeSet<Handover>,
     /// The shards that need no recovery.
     pub healthy_shards: BTreeSet<GroupId>,
     /// Whether `source_node` has the copy for a shard that has no current replica, even an unconfirmed one.
@@ -204,6 +207,7 @@ fn create_plan(
         // These splits are running, and finish by themselves.
         plan.commands.retain(|command| !matches!(command, Command::Split(_)));
     }
+    plan.lost_handovers = list_lost_handovers(&restored_state, &plan, progresses);
     replaced_ids.retain(|&id| restored_state.find_generation(id).is_none());
     plan.record.replaced_ids = replaced_ids;
     for step in plan.metadata_step.as_ref().map_or(plan.shard_steps.as_slice(), std::slice::from_ref) {
@@ -240,10 +244,6 @@ fn preserve_retirement(state: &ClusterState, call: &mut Call) {
         _ => return,
     };
     let list_generations = || state.lineages.keys().flat_map(|name| state.iter_retired_generations(name));
-    let is_reindexed = |it: &Collection| it.iter_live_groups().any(|(live_group, _)| live_group == group);
-    if state.version >= FormatVersion::V5 && list_generations().any(is_reindexed) {
-        return *call = Call::RecoverReindexed { group, epoch, new_replica };
-    }
     let generations =
         list_generations().chain(state.collections.values().map(AsRef::as_ref).filter(|it| state.is_retained(it)));
     let is_parent =

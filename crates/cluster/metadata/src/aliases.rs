@@ -13,11 +13,16 @@ use crate::{ClusterState, Collection, Outcome};
 impl ClusterState {
     /// Returns the collections that `alias` has recently left, and the retained generations of the dropped ones, oldest first.
     pub fn iter_earlier_alias_targets(&self, alias: &str) -> impl Iterator<Item = &Collection> {
+        self.iter_alias_moves(alias).map(|(_, generation)| generation)
+    }
+
+    /// Like [`Self::iter_earlier_alias_targets`], each with the log index at which `alias` has left it.
+    pub fn iter_alias_moves(&self, alias: &str) -> impl Iterator<Item = (LogIndex, &Collection)> {
         let keys = self.alias_moves.get(alias).into_iter().flatten();
-        keys.filter_map(|(_, key)| {
+        keys.filter_map(|(index, key)| {
             // A generation keeps the key of its name until its drop has finished.
             let find_dropping = || self.collections.values().find(|it| it.is_dropping && format_hidden_key(it) == *key);
-            self.collections.get(key).or_else(find_dropping).map(Arc::as_ref)
+            Some((*index, self.collections.get(key).or_else(find_dropping)?.as_ref()))
         })
     }
 

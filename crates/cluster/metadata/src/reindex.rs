@@ -3,7 +3,7 @@
 //! A collection's shards form a *generation*, which is one [`Collection`] with its own id. A reindex fills a hidden
 //! generation, and one entry of this log swaps the two. Hidden generations are placed and moved like any other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raftsearch_model::{
@@ -78,6 +78,9 @@ pub struct Reindex {
     /// The shards of the source that have been split, and so have nothing to copy, in ascending order.
     #[serde(default, with = "raftsearch_model::tagged")]
     pub split_shards: Vec<ShardId>,
+    /// The shards of the source that had no idempotency key when they were last frozen. It needs version 6.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "BTreeSet::is_empty")]
+    pub keyless_shards: BTreeSet<ShardId>,
 }
 
 impl Reindex {
@@ -119,6 +122,9 @@ pub struct ProgressReport {
     /// The shard's history, if it has finished [`Phase::Freezing`].
     #[serde(default, with = "raftsearch_model::tagged")]
     pub history: History,
+    /// Whether the shard has finished [`Phase::Freezing`] without any idempotency key. It needs version 6.
+    #[serde(default, with = "raftsearch_model::tagged", skip_serializing_if = "std::ops::Not::not")]
+    pub is_keyless: bool,
 }
 
 /// A step of a reindex. Each names the target, so a late duplicate cannot affect a later reindex.
@@ -317,6 +323,7 @@ impl ClusterState {
             ReindexCommand::RepeatSwitch { target, import_indexes, source_histories } => {
                 if let Some(reindex) = self.find_reindex_mut(target).filter(|it| it.phase != Phase::Retiring) {
                     reindex.source_histories.extend(source_histories);
+                    reindex.keyless_shards.clear();
                     // A recovered shard keeps an index of its earlier epoch, which refuses the source's tokens.
                     let pairs = reindex.import_indexes.iter_mut().zip(import_indexes);
                     pairs
@@ -426,6 +433,7 @@ impl ClusterState {
             aborted_count: 0,
             needs_restart: false,
             source_histories: BTreeMap::new(),
+            keyless_shards: BTreeSet::new(),
             split_shards: (0..source.shards.len() as ShardId).filter(|&it| !source.shard_map.has_shard(it)).collect(),
         };
         let (name, failed_target) = (target.name.clone(), running.map(|reindex| reindex.target));
@@ -453,7 +461,8 @@ impl ClusterState {
         Outcome::Done
     }
 
-    fn record_progress(&mut self, ProgressReport { target, shard, progress, import_indexes, history }: ProgressReport) {
+    fn record_progress(&mut self, report: ProgressReport) {
+        let ProgressReport { target, shard, progress, import_indexes, history, is_keyless } = report;
         let Some(first_epoch) = self.find_generation(target).map(|target| target.first_epoch) else { return };
         let Some(reindex) = self.find_reindex_mut(target) else { return };
         let (Some(stored), Some(&source_epoch)) =
@@ -468,6 +477,10 @@ impl ClusterState {
         let Some(mut progress) = progress.filter(is_usable) else { return self.require_restart(target) };
         if progress.finished_phase == Some(reindex.phase) && history != History::default() {
             reindex.source_histories.insert(shard, history);
+        }
+        if progress.finished_phase == Some(reindex.phase) && matches!(reindex.phase, Phase::Freezing { .. }) {
+            reindex.keyless_shards.remove(&shard);
+            reindex.keyless_shards.extend(is_keyless.then_some(shard));
         }
         // All leaders of a shard follow the feed of the first report, which has every deletion of a copied document.
         if let Some(stored) = stored {
@@ -501,7 +514,8 @@ impl ClusterState {
         reindex.phase = Phase::Retiring;
         let lineage = Arc::make_mut(self.lineages.entry(name.clone()).or_default());
         let (epochs, histories) = (reindex.source_epochs.clone(), std::mem::take(&mut reindex.source_histories));
-        lineage.add_ancestor(ReplacedGeneration { id: reindex.source, epochs, histories, shard_map });
+        let keyless_shards = std::mem::take(&mut reindex.keyless_shards);
+        lineage.add_ancestor(ReplacedGeneration { id: reindex.source, epochs, histories, shard_map, keyless_shards });
         lineage.import_indexes = reindex.import_indexes.clone();
         self.reindexes.insert(name, Arc::new(reindex));
     }

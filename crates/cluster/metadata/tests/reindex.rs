@@ -58,6 +58,7 @@ fn report(state: &mut ClusterState, shards: &[ShardId], start_index: u64, phase:
         progress: Some(progress.clone()),
         import_indexes: Vec::new(),
         history: Default::default(),
+        is_keyless: false,
     };
     apply(state, Command::Reindex(ReindexCommand::Report(shards.iter().map(create_report).collect())));
 }
@@ -136,6 +137,7 @@ fn a_restart_that_was_planned_before_a_cancellation_or_a_new_rate_is_outdated() 
             progress: None,
             import_indexes: Vec::new(),
             history: Default::default(),
+            is_keyless: false,
         };
         apply(&mut state, Command::Reindex(ReindexCommand::Report(vec![expiry])));
         let commands = [plan_begin(&state, 3), Command::Reindex(command)];

@@ -243,7 +243,7 @@ pub enum Call {
         /// The step.
         call: Box<Call>,
     },
-    /// Like [`Call::RecoverRetired`], for a shard that answers the retries from before a reindex. It needs version 5.
+    /// Like [`Call::RecoverRetired`], for a shard that answers the retries from before a reindex. Only release 0.5.0 sends it.
     RecoverReindexed {
         /// The group.
         group: GroupId,

@@ -24,7 +24,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_micros(200);
 pub(crate) struct DeduplicationTables {
     pub attempts: AttemptTable,
     pub idempotency: KeyTable,
-    /// Whether `idempotency` may lack the keys of writes that a reindex has copied. Only a retired shard has it set.
+    /// Whether `idempotency` may lack the keys of writes that a reindex has copied. Only a forced recovery that release 0.5.0
+    /// has planned sets it.
     pub has_lost_keys: bool,
 }
 
@@ -72,6 +73,11 @@ impl DeduplicationTables {
 }
 
 impl ShardReader {
+    /// Returns whether the shard remembers no idempotency key.
+    pub fn is_keyless(&self) -> bool {
+        self.tables.lock().idempotency.is_empty()
+    }
+
     /// Returns `None` unless the shard has applied its split.
     pub fn copy_final_attempts(&self) -> Option<FinalAttempts> {
         self.get_split().map(|_| FinalAttempts(self.tables.lock().attempts.clone()))

@@ -123,6 +123,10 @@ pub(crate) struct IdempotencyTable {
 }
 
 impl IdempotencyTable {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.record_count == 0
+    }
+
     /// Restores the table of a checkpoint from `manifest` and the files in `directory`.
     pub(crate) fn load(
         runtime: &Runtime,

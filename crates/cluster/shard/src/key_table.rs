@@ -86,6 +86,10 @@ impl KeyTable {
         self.stored_chunks.iter().map(|chunk| &chunk.file).chain(self.recent.get_full_chunks())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.recent.is_empty() && self.stored_chunks.is_empty()
+    }
+
     pub fn get_time_ms(&self) -> u64 {
         self.recent.get_time_ms()
     }

@@ -1,5 +1,7 @@
 //! `raftsearch recover`.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use raftsearch_model::{GroupRecovery, NodeId, RecoveryCause, RecoveryReport, RecoveryRequest};
 
@@ -23,17 +25,28 @@ pub struct Arguments {
     /// Carry out the recovery. Without this, only show what would be done and what may be lost.
     #[arg(long)]
     accept_data_loss: bool,
+    /// Do not wait for the expiry of the idempotency keys that the recovery loses. The retry of a write from before a
+    /// reindex or the move of an alias may then apply again.
+    #[arg(long)]
+    accept_repeated_writes: bool,
     #[command(flatten)]
     connection: ConnectionArguments,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { lost_nodes, damaged_nodes, source_node, accept_data_loss, connection } = arguments;
+    let Arguments { lost_nodes, damaged_nodes, source_node, accept_data_loss, accept_repeated_writes, connection } =
+        arguments;
     let client = connection.create_client(INTERACTIVE_RETRY_TIMEOUT)?;
-    let request = RecoveryRequest { lost_nodes, damaged_nodes, accept_data_loss, source_node };
+    let request = RecoveryRequest { lost_nodes, damaged_nodes, accept_data_loss, accept_repeated_writes, source_node };
     let report = loop {
         match client.force_recovery(&request).await {
             Err(error) if error.has_recovered_groups() => print_line(format_args!("{error}\nRepeating the request."))?,
+            Err(error) if accept_data_loss && !accept_repeated_writes => {
+                let plan = client.force_recovery(&RecoveryRequest { accept_data_loss: false, ..request.clone() }).await;
+                let Some(plan) = plan.ok().filter(|plan| plan.wait_seconds > 0) else { return Err(error.into()) };
+                print_wait(&plan)?;
+                tokio::time::sleep(Duration::from_secs(plan.wait_seconds)).await;
+            }
             result => break result?,
         }
     };
@@ -52,8 +65,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     } else if report.skipped.is_empty() {
         print_line("No group needs a forced recovery.")?;
     }
+    if report.wait_seconds > 0 {
+        print_wait(&report)?;
+    }
     ensure!(report.skipped.is_empty(), "{}", report.skipped.join("\n"));
     Ok(())
+}
+
+fn print_wait(plan: &RecoveryReport) -> Result<()> {
+    Ok(print_line(format_args!(
+        "The recovery waits {} s, until the idempotency keys from before a reindex or the move of an alias have expired. \
+         To skip that, stop the clients that still retry writes, and add --accept-repeated-writes.",
+        plan.wait_seconds
+    ))?)
 }
 
 fn print_groups(report: &RecoveryReport) -> Result<()> {

@@ -183,7 +183,8 @@ impl Workload<'_> {
         let is_lost = |member: &Rc<SimulatedNode>| member.is_retired.get() && !member.is_leaving.get();
         let lost_members = self.client.cluster.list_all_members().into_iter().filter(is_lost);
         let lost_nodes = lost_members.map(|member| member.id).collect();
-        RecoveryRequest { lost_nodes, accept_data_loss, ..Default::default() }
+        // No client retries a write across a forced recovery that loses writes.
+        RecoveryRequest { lost_nodes, accept_data_loss, accept_repeated_writes: true, ..Default::default() }
     }
 
     async fn request_recovery(&self, member: &SimulatedNode, accept_data_loss: bool) -> Result<RecoveryReport, String> {

@@ -161,16 +161,18 @@ impl<'a> Copier<'a> {
 
     fn report_progress(&self, progress: Option<ShardProgress>, is_urgent: bool) {
         let import_indexes = self.import_indexes.iter().map(|(&shard, &index)| (shard, index)).collect();
-        let (reader, mut history) = (&self.replica.reader, History::default());
+        let (reader, mut history, mut is_keyless) = (&self.replica.reader, History::default(), false);
         if let Some(ShardProgress { finished_phase: Some(Phase::Freezing { .. }), .. }) = progress {
             // The report would be encoded without the history.
             if reader.get_view().get_format_version() > self.context.member.catalog.get_cluster_version() {
                 return;
             }
+            is_keyless = self.context.member.catalog.get_cluster_version() >= FormatVersion::V6 && reader.is_keyless();
             history = reader.copy_history(0);
             history.retain_last(History::MAX_INHERITED_LENGTH / reader.get_descriptor().settings.shards as usize);
         }
-        let report = ProgressReport { target: self.target, shard: self.shard, progress, import_indexes, history };
+        let report =
+            ProgressReport { target: self.target, shard: self.shard, progress, import_indexes, history, is_keyless };
         self.context.reports.submit_report(report, is_urgent);
     }
 

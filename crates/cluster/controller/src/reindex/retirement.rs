@@ -45,6 +45,7 @@ async fn retire_shards(member: &MemberContext, reports: &Reports, snapshot: &Sna
                 progress,
                 import_indexes: Vec::new(),
                 history: Default::default(),
+                is_keyless: false,
             },
             true,
         );

@@ -39,6 +39,7 @@ pub fn create_version_2_log() -> Log {
         let import_indexes = vec![(0, (2 << EPOCH_SHIFT) + 18)];
         Command::Reindex(ReindexCommand::Report(vec![ProgressReport {
             history: Default::default(),
+            is_keyless: false,
             target: 902,
             shard: 0,
             progress: Some(progress),

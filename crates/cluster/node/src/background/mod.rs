@@ -24,6 +24,7 @@ pub(crate) async fn run_tasks(member: &Member, is_ready: &AtomicBool) -> StopRea
             formats::upgrade_shards(member),
             links::monitor_links(member),
             raftsearch_forced_recovery::follow_epochs(&member.recovery),
+            raftsearch_forced_recovery::observe_handovers(&member.recovery),
             raftsearch_auth::keep_key_lease(&member.key_lease),
             raftsearch_auth::clear_member_lists(&member.key_lease),
             raftsearch_auth::maintain_markers(member),

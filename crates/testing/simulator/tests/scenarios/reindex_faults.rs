@@ -115,12 +115,16 @@ async fn recover_from_loss(cluster: &Cluster, survivor: &SimulatedNode, lost_nod
         }
         cluster.simulation.get_network().heal();
         cluster.simulation.sleep(Duration::from_secs(3)).await;
-        let force = |node: Node| {
-            let request =
-                RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss: true, ..Default::default() };
-            async move { node.force_recovery(&request).await }
+        let send_request = async |accept_data_loss| {
+            let request = RecoveryRequest { lost_nodes: lost_nodes.to_vec(), accept_data_loss, ..Default::default() };
+            let force = |node: Node| {
+                let request = request.clone();
+                async move { node.force_recovery(&request).await }
+            };
+            retry_call(cluster, survivor, force).await
         };
-        retry_call(cluster, survivor, force).await;
+        cluster.simulation.sleep(Duration::from_secs(send_request(false).await.wait_seconds)).await;
+        send_request(true).await;
         cluster.simulation.sleep(Duration::from_secs(2)).await;
     };
     let [first, last] = [0, lost_nodes.len() - 1].map(|index| cluster.get_member(lost_nodes[index]));
@@ -220,28 +224,6 @@ fn retired_shards_without_a_surviving_successor_are_kept_or_emptied_on_request()
     }
 }
 
-#[test]
-fn retry_from_before_a_switch_does_not_apply_after_its_old_shard_is_lost() {
-    run_recovery_scenario(1, async |cluster, _| {
-        let [lost, survivor, _] = list_replica_roles(cluster);
-        let put_tickets = async |status, idempotency_key: Option<&str>| {
-            let options = WriteOptions { idempotency_key: idempotency_key.map(Into::into), ..WriteOptions::default() };
-            let lines = Vec::from_iter((0..60).map(|id| create_put(id, status)));
-            let write = async |node: Node| node.write_bulk(COLLECTION, lines, options).await;
-            survivor.call(TIMEOUT, write).await.unwrap()
-        };
-        put_tickets("open", Some("key")).await.unwrap();
-        finish_reindex(cluster, &survivor, 3).await;
-        recover_from_loss(cluster, &survivor, &[lost.id]).await;
-        let edits = put_tickets("closed", None).await.unwrap();
-        let retries = put_tickets("open", Some("key")).await.unwrap_or_default();
-        for (edit, retry) in edits.into_iter().zip(retries) {
-            let edit_index = edit.unwrap().token.index;
-            assert!(!retry.is_ok_and(|retry| retry.token.index > edit_index), "the retry has applied again");
-        }
-    });
-}
-
 /// Puts ticket 0 with `idempotency_key`, and returns its version.
 async fn put_keyed_ticket(member: &SimulatedNode, idempotency_key: &str) -> Result<u64> {
     let options = WriteOptions { idempotency_key: Some(idempotency_key.into()), ..WriteOptions::default() };
@@ -250,31 +232,27 @@ async fn put_keyed_ticket(member: &SimulatedNode, idempotency_key: &str) -> Resu
 }
 
 #[test]
-fn recovered_old_shard_refuses_keyed_writes_only_if_it_may_lack_keys_and_only_until_it_is_deleted() {
-    const RETENTION: Duration = Duration::from_secs(120);
-    let tuning = Tuning { retired_shard_retention: RETENTION, ..Tuning::create_for_simulation() };
-    for replicas in [1, 3] {
-        run_tuned_recovery_scenario(replicas, &tuning, async |cluster, _| {
+fn recovery_waits_only_if_it_loses_keys_from_before_a_switch_and_then_refuses_no_keyed_write() {
+    for (replicas, has_keyed_write) in [(1, true), (1, false), (3, true)] {
+        run_recovery_scenario(replicas, async |cluster, _| {
             let [lost, survivor, third] = list_replica_roles(cluster);
-            let version = put_keyed_ticket(&survivor, "first").await.unwrap();
+            let version = match has_keyed_write {
+                true => Some(put_keyed_ticket(&survivor, "first").await.unwrap()),
+                false => None,
+            };
             finish_reindex(cluster, &survivor, 3).await;
-            cluster.simulation.sleep(Duration::from_secs(1)).await;
+            let switch_time = cluster.simulation.get_elapsed();
+            cluster.simulation.sleep(Duration::from_secs(60)).await;
             let lost_nodes = if replicas == 1 { vec![lost.id] } else { vec![lost.id, third.id] };
             recover_from_loss(cluster, &survivor, &lost_nodes).await;
-            for _ in 0..2 {
-                write_tickets(cluster).await;
-                let results = [put_keyed_ticket(&survivor, "first").await, put_keyed_ticket(&survivor, "new").await];
-                let is_refusal = |error: &Error| error.message.contains("has lost the idempotency keys");
-                match replicas {
-                    1 => assert!(results.iter().all(|result| result.as_ref().is_err_and(is_refusal)), "{results:?}"),
-                    _ => assert!(results[0] == Ok(version) && results[1].is_ok(), "{results:?}"),
-                }
-                cluster.simulation.sleep(Duration::from_secs(15)).await;
-                cluster.list_members().iter().for_each(|member| member.host.cut_power());
-                cluster.simulation.sleep(Duration::from_secs(15)).await;
+            let seconds = (cluster.simulation.get_elapsed() - switch_time).as_secs();
+            let expected_seconds = if replicas == 1 && has_keyed_write { 595..620 } else { 60..80 };
+            assert!(expected_seconds.contains(&seconds), "{seconds} s with {replicas} replicas");
+            write_tickets(cluster).await;
+            put_keyed_ticket(&survivor, "new").await.unwrap();
+            if replicas == 3 {
+                assert_eq!(put_keyed_ticket(&survivor, "first").await.ok(), version);
             }
-            cluster.simulation.sleep(RETENTION).await;
-            put_keyed_ticket(&survivor, "late").await.unwrap();
         });
     }
 }

@@ -287,6 +287,7 @@ fn documents_of_an_ancestor_are_kept_or_given_up_only_on_request() {
                     accept_data_loss: true,
                     source_node: is_kept.then_some(replaced.id),
                     damaged_nodes: Vec::from_iter((!is_kept).then_some(replaced.id)),
+                    ..Default::default()
                 };
                 let report = call_node(&replaced, async move |node| node.force_recovery(&request).await).await.unwrap();
                 assert_eq!(report.skipped, [""; 0]);
