@@ -1,7 +1,7 @@
 """`reembed_documents` after its source or its target has returned to a copy of its directory."""
 
 import pytest
-from raftsearch import Client, CursorExpiredError, reembed_documents
+from raftsearch import Client, CursorExpiredError, VersionConflictError, reembed_documents
 
 from support.cluster import Cluster
 from support.disks import copy_stopped_directory
@@ -49,3 +49,19 @@ def test_put_is_copied_if_it_reuses_the_version_of_a_deletion_that_the_source_ha
     assert source.put("1", text="again").version == deletion_version
     reembed_documents(source, target, embed_documents)
     assert target.get("1") is not None
+
+
+def test_document_that_a_rollback_of_the_source_has_brought_back_is_not_skipped(tmp_path, clusters, collections):
+    (source, target), directory = collections, clusters[0].get_data_directory(1)
+    source.write_bulk([{"id": "1"}, {"id": "2"}])
+    copy_stopped_directory(clusters[0], directory, tmp_path / "copy")
+    reembed_documents(source, target, embed_documents)
+    source.delete("1")
+    target.delete_by_query(filter={})
+    reembed_documents(source, target, embed_documents)
+    copy_stopped_directory(clusters[0], tmp_path / "copy", directory)
+    with pytest.raises(VersionConflictError, match="id '1' was deleted in `target`"):
+        reembed_documents(source, target, embed_documents)
+    target.delete_by_query(filter={})
+    reembed_documents(source, target, embed_documents)
+    assert target.get("1")

@@ -6,7 +6,7 @@
 
 **Cause.** Only the driver answered a query for the end of a log, and it starts after several syncs. Until then the node answered that it was starting, which ends no wait.
 
-**Fix.** A node listens only after it has read its whole log, so that is in the page cache. Once a start-up has lasted 5 s, it replays the log on a thread that writes nothing, and answers queries from the result,
+**Fix.** A start-up has read its whole log, so that is in the page cache. Once a start-up has lasted 5 s, it replays the log on a thread that writes nothing, and answers queries from the result,
 by the same function as the driver. A newer log and a deleted replica still block. A directory that may be a copy reports nothing, since the original may have more.
 
 | Option | Verdict, by reasoning |

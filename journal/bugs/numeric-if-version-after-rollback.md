@@ -1,4 +1,4 @@
-# A numeric `if_version` matches another write after a rollback (open)
+# A numeric `if_version` matched another write after a rollback
 
 **Found by** a model that ran the journal's known limits, and wrote none of the code.
 
@@ -6,17 +6,34 @@
 
 **Cause.** A version is a log index, and a rollback repeats those.
 
-**Why no check can fix it.** Take two runs that are equal from the copy on. In one, the cluster was merely stopped at the copy. In the other, it went on, and its disks then returned to a block-level snapshot.
+**What no check can fix.** Take two runs that are equal from the copy on. In one, the cluster was merely stopped at the copy. In the other, it went on, and its disks then returned to a block-level snapshot.
 Both have the same bytes on every disk, and get the same request: in the first from a client that has read version 20, and in the second from one that has read the lost version 20.
-Refusing it in the second run refuses it in the first. So only versions that do not repeat can help.
+Refusing it in the second run refuses it in the first. Copied files, however, have other inodes.
 
-**Options.** None was built.
+## Options
 
-| Option | Obstacle |
+Only the last one was built.
+
+| Option | Verdict |
 |---|---|
-| A new epoch when nodes start on copied files | It makes all good tokens invalid, also after a mere move, and misses block-level snapshots |
-| A jump of the log index within the epoch, at random at each election or by the time at a start on copies | Raft's indexes are consecutive. The only jump that exists, that of a forced recovery, restarts the group from one replica, and is safe only because its epoch supersedes the others |
-| A random offset between the log index and the version, for each leadership | It would work, but a version is no longer the log position. The feed, the votes, the exports and the tokens all rely on that |
-| Refusing numbers above the copy's last index | The end of the lost log is unknown, so every later condition would be refused |
+| Accept only tokens as conditions | It breaks nearly every program that has conditions |
+| Refuse numbers above the copy's last index | The end of the lost log is unknown, so every later condition would be refused |
+| A new epoch, as in a forced recovery | It restarts each group from one replica, copies all files, and expires tokens and cursors. A second start on the copy gets the same epoch |
+| An offset between the log index and the version | The feed, the votes, the exports and the tokens all rely on their equality |
+| A jump by the clock | An epoch's 2^39 free indexes allow only about 550 entries per second for 30 years |
+| **A random jump of the log index within the epoch** | Tokens and feed cursors stay valid, and nothing outside `multiraft` changes |
 
-**Test.** `test_version_of_a_lost_write_matches_no_other_write` is expected to fail. A token as the condition is safe.
+## The jump
+
+A node that starts on copied files records that in its identity files, and its replicas say so in their votes. Writes can have been lost only if a majority is on copies, so every election then has such a vote.
+The winner's first entry is a jump, and it appends no command after it. Each replica that has applied the jump takes a checkpoint, and installs that at the target index as if it were a snapshot.
+A replica that has missed the jump gets an ordinary snapshot. The target's term is 65,536 elections higher, so that no leader of the old numbering outranks it.
+
+A replica stops reporting the copy once it has followed a leader that needed no jump, or has committed a jump of a later term. So the copy of a single node beside a running leader causes none.
+
+The distance is between 1/256 and 3/256 of the epoch's remaining indexes. That exceeds any lost log below 4 billion entries, and leaves room for hundreds of jumps.
+Two starts on one copy give a document the same version about once in 8 billion.
+
+**Cost.** One checkpoint and one more election for each shard, during which its writes wait. A move of a whole cluster pays that too, since it cannot be told from a rollback. It needs cluster version 6.
+
+**Tests.** `test_version_of_a_lost_write_matches_no_other_write` was an expected failure. `multiraft/tests/cluster/copies.rs` cuts the power during jumps, and half of the simulator's rollbacks of all disks now copy the files.

@@ -33,7 +33,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | 311 MiB at a limit of 256 MiB | Wrote the fixes of the memory limit | It takes a load of four minutes |
 | A slow reindex of large documents | Tested the pacing of reindexes | It takes a saturated machine |
 | A slow search in one field | Tested daily use | It takes about a million documents |
-| A retry after a recovery whose metadata missed a switch; a creation in the last instant of a recovery; a clone whose nodes were replaced under 0.4.0 | Wrote or tested the fixes around them | They were found by reading, and none was written |
+| A creation in the last instant of a recovery; a clone whose nodes were replaced under 0.4.0 | Wrote or tested the fixes around them | They were found by reading, and none was written |
 | Chunks that the Python client of 0.3.0 omits | Wrote the refusal of old clients | The server cannot tell that client from any other user of `httpx`, and the released code cannot change |
 
 The [keyword score just after the version rise](late-finds-in-deletions-and-upgrades.md) has no test yet.

@@ -1,6 +1,4 @@
-# The original of an adopted directory displaces its successor
-
-**Open.** No fix is possible that keeps an adoption usable while a node is down.
+# The original of an adopted directory displaced its successor
 
 **Found by** the model that [ordered the adoptions](empty-directory-displaces-stopped-node.md), by reading. Another model reproduced it with real processes.
 
@@ -14,8 +12,13 @@ In a run without the second write, the first was lost too, and the cluster was s
 |---|---|
 | Node 2 or the original refuses | Their disks and messages are those of an ordinary restart while node 1 is down, after which they must serve |
 | Node 2 discards the original's start once it learns of the adoption | That spares the successor, but both majorities have committed other entries at the same indexes by then. The original's write would be lost instead |
-| The successor does not vote until every other node knows of the adoption | It would be safe. But a copy already waits for every node, and `adopt` is the documented way to start it while one is down. With node 2 lost for good, only a forced recovery would end the wait |
+| **The successor does not start until every other node has stored its boot** | Chosen. That boot contradicts the original's history, so every node then rejects the original |
 
-None of these was built.
+The successor learns the current members from its peers, because one may have joined or left since it stopped. `adopt` no longer changes the identity files, and lost its form without `--address`, which released a waiting copy.
 
-**Test.** `test_original_of_an_adopted_directory_does_not_displace_its_successor` is a strict expected failure.
+**Cost.** While a node is down, an adopted or copied directory waits. The ways out are to start that node, also empty, to drain it, or to adopt an empty directory instead.
+
+**What remains.** If most nodes are adopted at once, their originals are a majority of their own. They cannot be told from a restart.
+
+**Tests.** `test_original_of_an_adopted_directory_loses_no_acknowledged_write` replaces the expected failure, whose set-up needed a write through the successor that is now refused.
+`adopted_copy_waits_until_each_member_has_stored_its_adoption_or_has_left` adds a later member and a drain.

@@ -1,4 +1,4 @@
-# Re-embedding skips a document that a rollback of its source has brought back (open)
+# Re-embedding skipped a document that a rollback of its source had brought back
 
 **Found by** a model that ran a random load on two clusters, and wrote none of the code.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The target still records that this version of document 1 was copied, and the client takes its absence for a user's deletion. The call that found the target empty reset only the records of the documents that the source had then, and only its cursor knew of the emptying.
 
-**Not fixed.** No attempt was built. The client cannot tell the two cases apart with what the target stores, and refusing both would break the promise that a deletion in the target stays.
-`begin_copy` would have to store the empty position in the shards. That changes their state and an entry, and the bug was found too late to test such a change.
+**Fix.** The client cannot tell the two cases apart, so it raises an error that names both remedies. It does so only if the source still has that version, and the call has not found the target empty.
+The alternative, that `begin_copy` stores the empty position in the shards, needs new state for each tenant, and was not built.
 
-**Test.** `test_reembedding_copies_a_document_that_a_rollback_of_its_source_has_brought_back` is an expected failure.
+**Cost.** A repeated copy fails after a deletion in the target, until the document is deleted in the source too.
+
+**Test.** `test_document_that_a_rollback_of_the_source_has_brought_back_is_not_skipped` replaces the expected failure.

@@ -1,4 +1,4 @@
-# After a forced recovery, a retry through a moved alias applies twice (open)
+# After a forced recovery, a retry through a moved alias applied twice
 
 **Found by** a model that tested [the same fix for reindexes](retry-after-recovery-of-replaced-shard.md), and wrote none of the code.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A retry asks the alias's earlier collection for its key. The recreated shard answers that it has no such key, because only the old shards of a reindex record that they have lost some.
 
-**Not fixed.** No attempt was built. The recovery should mark these shards in the same way, which for a collection that still serves needs a time limit of its own. That changes the recovery's protocol, and the bug was found too late to test such a change.
+**Fix.** Such a recovery [waits until the keys have expired](retry-after-recovery-of-replaced-shard.md).
 
-**Test.** `test_retry_through_a_moved_alias_applies_once_although_an_old_shard_was_lost` is an expected failure.
+**Test.** `test_retry_through_a_moved_alias_applies_once_although_an_old_shard_was_lost` was an expected failure.

@@ -50,6 +50,9 @@ pub(crate) struct Identity {
     pub incarnation: Incarnation,
     #[serde(skip)]
     pub adoptions: Adoptions,
+    /// See [`crate::NodeIdentity::has_copied_files`]. It is stored from version 6 on.
+    #[serde(skip)]
+    pub has_copied_files: bool,
 }
 
 impl Identity {
@@ -70,6 +73,7 @@ impl Identity {
             address_history: AddressHistory::default(),
             incarnation: Incarnation::default(),
             adoptions: Adoptions::new(),
+            has_copied_files: false,
         }
     }
 
@@ -92,7 +96,11 @@ impl Identity {
                 &self.address_history,
                 &self.incarnation,
                 &self.adoptions,
-            )),
+            ))
+            .and_then(|bytes| match self.disk_version {
+                FormatVersion::V5 => Ok(bytes),
+                _ => postcard::to_extend(&self.has_copied_files, bytes),
+            }),
         }
     }
 
@@ -103,7 +111,8 @@ impl Identity {
         let ((identity, cluster_version, format_version), rest) = postcard::take_from_bytes::<(Self, _, _)>(value)?;
         let (address_history, rest) = take_optional(rest)?;
         let (incarnation, rest) = take_optional(rest)?;
-        let (adoptions, _) = take_optional(rest)?;
+        let (adoptions, rest) = take_optional(rest)?;
+        let (has_copied_files, _) = take_optional(rest)?;
         let bootstrap_record =
             identity.bootstrap_record.map(|bootstrap_record| BootstrapRecord { format_version, ..bootstrap_record });
         Ok(Self {
@@ -113,6 +122,7 @@ impl Identity {
             address_history,
             incarnation,
             adoptions,
+            has_copied_files,
             ..identity
         })
     }
@@ -120,7 +130,7 @@ impl Identity {
     /// Takes a new disk id with an empty log, and keeps what is known about the cluster.
     pub fn replace_disk(&mut self, runtime: &Runtime) {
         self.history = History::new(generate_id(runtime));
-        self.is_rejected = false;
+        (self.is_rejected, self.has_copied_files) = (false, false);
         self.released_below = 1;
     }
 

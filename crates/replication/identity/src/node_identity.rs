@@ -113,6 +113,17 @@ impl NodeIdentity {
         path.to_string_lossy().ends_with(&format_cluster_suffix(&self.bootstrap_record))
     }
 
+    /// Returns whether the disk has started on copied or moved files since [`Self::forget_copied_files`]. If its peers have
+    /// too, none of them can tell whether the cluster had gone on after the copy.
+    pub fn has_copied_files(&self) -> bool {
+        self.boot.state.lock().identity.has_copied_files
+    }
+
+    /// Ends [`Self::has_copied_files`], and saves that in the background.
+    pub fn forget_copied_files(&self) {
+        self.update_peers(|state| (state.identity.has_copied_files, state.revision) = (false, state.revision + 1));
+    }
+
     /// Returns the cluster's bootstrap record.
     pub fn get_bootstrap_record(&self) -> &BootstrapRecord {
         &self.bootstrap_record

@@ -168,6 +168,7 @@ impl State {
                 peer.wake.notify_one();
             }
         }
+        self.identity.has_copied_files |= previous_state.waits_for_all_members();
         self.identity.file_identity = file_identity;
         self.identity.address_history.own_address = Some(own_address.to_owned());
         self.identity.address_history.configured_addresses = self.config.list_peer_addresses().cloned().collect();

@@ -98,7 +98,7 @@ mod tests {
         let runtime = simulation.add_host("host").start();
         let (files, _) = IdentityFiles::open(&runtime, "/".as_ref()).unwrap();
         let identity = Identity::new(&runtime, 0, files.file_identity);
-        let mut state = State::new(Default::default(), identity, files.file_identity);
+        let mut state = State::new(Default::default(), identity, files.file_identity, false);
         let check = |state: &State, versions| {
             let message = HandshakeMessage { sender: 7, versions, ..state.create_message(None, false) };
             state.check_versions(&HandshakeMessage::decode(&message.encode()).unwrap())

@@ -12,6 +12,7 @@ use raftsearch_model::{FormatVersion, LogIndex};
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Pool, Reservation, SpaceLevel};
 
 use crate::driver::Command;
+use crate::jump::decode_jump;
 use crate::log::LogEntry;
 use crate::opening::wait_for_admission;
 use crate::record::{StoredCheckpoint, read_entry};
@@ -58,6 +59,8 @@ struct Applier {
     configuration: Arc<Configuration>,
     /// The terms through `applied`.
     term_history: TermHistory,
+    /// The target of an applied jump, at which the next checkpoint is.
+    jump_target: Option<Position>,
     /// Every checkpoint of this state machine. Its files are kept as long as somebody refers to it.
     checkpoints: Vec<Weak<StoredCheckpoint>>,
     checkpoint_job: Option<BoxFuture<'static, anyhow::Result<StoredCheckpoint>>>,
@@ -75,6 +78,7 @@ pub(crate) async fn run_applier(handle: Arc<ReplicaHandle>, log: Log, checkpoint
         applied: Position { index: checkpoint.index, term: checkpoint.term },
         configuration: checkpoint.configuration.clone(),
         term_history: checkpoint.term_history.clone(),
+        jump_target: None,
         checkpoints: vec![Arc::downgrade(&checkpoint)],
         checkpoint_job: None,
         has_checkpoint_failed: false,
@@ -222,7 +226,9 @@ impl Applier {
         for entry in &entries[..outputs.len()] {
             self.applied = Position { index: self.applied.index + 1, term: entry.term };
             self.term_history.record_entry(self.applied);
-            if entry.is_configuration {
+            if let Some(target) = decode_jump(&entry.data).filter(|_| entry.is_configuration) {
+                self.jump_target = Some(target);
+            } else if entry.is_configuration {
                 self.configuration = Arc::new(Configuration::decode(&entry.data)?);
                 machine.set_only_replica(self.configuration.is_only_replica(self.shared.node));
             }
@@ -278,9 +284,14 @@ impl Applier {
     fn begin_checkpoint(&mut self, machine: &mut Machine) {
         let job = machine.begin_checkpoint();
         let (shared, configuration) = (self.shared.clone(), self.configuration.clone());
-        let Position { index, term } = self.applied;
+        // The forced recovery of a halted replica needs a checkpoint at the end of its log.
+        let jump_target = self.jump_target.filter(|_| !self.handle.is_halted());
+        let Position { index, term } = jump_target.unwrap_or(self.applied);
         let has_term_history = self.log.get_cluster_version() >= FormatVersion::V6;
-        let term_history = if has_term_history { self.term_history.clone() } else { TermHistory::default() };
+        let mut term_history = if has_term_history { self.term_history.clone() } else { TermHistory::default() };
+        if let Some(target) = jump_target {
+            term_history.record_jump(self.applied.index, target);
+        }
         // Retries that keep failing would never let the disk count as full.
         let reclamation = (!self.has_checkpoint_failed).then(|| shared.disk_budget.begin_reclamation());
         self.checkpoint_job = Some(Box::pin(async move {

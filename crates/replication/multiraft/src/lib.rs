@@ -13,6 +13,7 @@
 //! - A replica id is bound to one disk id and is never reused, not even on that disk. A replica that has lost its state
 //!   returns as a new learner.
 //! - A term has one leader even if a voter was rolled back, so an index and a term identify a log.
+//! - A log that restarts from copied files skips the indexes that it may have lost.
 //! - Every entry above the published applied index is in the replica's tail, from before it is acknowledged.
 //! - The files of a checkpoint are durable before the WAL names it, and stay until a newer checkpoint is durable.
 //! - A proposal fails with an error other than [`ProposeError::Unknown`] only if its entry is never applied.
@@ -27,6 +28,7 @@ mod error;
 mod failure_detector;
 mod group;
 mod handle;
+mod jump;
 mod log;
 mod log_reports;
 mod log_writer;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub term: u64,
-    /// Whether `data` is an encoded [`crate::Configuration`].
+    /// Whether `data` is an encoded [`crate::Configuration`], or a [jump](crate::jump).
     pub is_configuration: bool,
     pub data: Bytes,
 }
@@ -149,9 +149,9 @@ impl ReplicaLog {
         }
     }
 
-    /// Returns the data of the configuration entries at `indexes`.
-    pub fn list_configurations(&self, indexes: RangeInclusive<LogIndex>) -> Vec<Bytes> {
-        self.configurations.range(indexes).map(|(_, data)| data.clone()).collect()
+    /// Returns the index and the data of each configuration entry at `indexes`.
+    pub fn list_configurations(&self, indexes: RangeInclusive<LogIndex>) -> Vec<(LogIndex, Bytes)> {
+        self.configurations.range(indexes).map(|(&index, data)| (index, data.clone())).collect()
     }
 
     /// Returns the term and the location of each evicted entry from `first_index`.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::wire::Position;
 
 const RANDOM_TERM_BITS: u32 = 24;
+const SKIPPED_ELECTION_COUNT: u64 = 1 << 16;
 /// The terms that a checkpoint retains. A position in an earlier term cannot be checked, and passes.
 const MAX_HISTORY_LENGTH: usize = 256;
 
@@ -20,6 +21,11 @@ pub fn get_election_number(term: u64) -> u64 {
 /// Returns the term of a campaign that follows `previous_term`.
 pub(crate) fn create_next_term(previous_term: u64, random_value: u64) -> u64 {
     (get_election_number(previous_term) + 1) << RANDOM_TERM_BITS | random_value >> (u64::BITS - RANDOM_TERM_BITS)
+}
+
+/// Returns a term that no campaign after `term` reaches soon.
+pub(crate) fn skip_elections(term: u64) -> u64 {
+    (get_election_number(term) + SKIPPED_ELECTION_COUNT) << RANDOM_TERM_BITS | term % (1 << RANDOM_TERM_BITS)
 }
 
 /// The first known entry of each recent term of a committed log. It outlasts the compaction of those entries.
@@ -39,9 +45,15 @@ impl TermHistory {
         }
     }
 
+    /// Records that the log continues at `target` after `last_index`. Other replicas may have a few more entries before it.
+    pub fn record_jump(&mut self, last_index: LogIndex, target: Position) {
+        self.record_entry(Position { index: last_index + 1, term: 0 });
+        self.record_entry(target);
+    }
+
     /// Returns the term of the entry at `index`, which must not be above the last recorded one.
     pub fn find_term(&self, index: LogIndex) -> Option<u64> {
-        self.0.iter().rev().find(|first| first.index <= index).map(|first| first.term)
+        self.0.iter().rev().find(|first| first.index <= index).map(|first| first.term).filter(|&term| term > 0)
     }
 }
 

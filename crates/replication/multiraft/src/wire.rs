@@ -13,6 +13,7 @@ use raftsearch_model::{LogIndex, NodeId};
 use raftsearch_transport::ServiceId;
 use serde::{Deserialize, Serialize};
 
+use crate::jump::decode_jump;
 use crate::log::LogEntry;
 use crate::{Configuration, GroupId, ReplicaId};
 
@@ -175,6 +176,10 @@ pub(crate) enum Body {
         /// The other voters that may still answer the sender, although they may not answer the candidate.
         running_voters: Vec<ReplicaId>,
     },
+    /// It replaces the [`Self::VoteResponse`] with which a replica on copied files grants a vote. It needs version 6.
+    CopyVoteGrant {
+        commit: Position,
+    },
 }
 
 /// One message between two replicas.
@@ -207,13 +212,18 @@ impl Envelope {
                 let terms = || entries.iter().map(|entry| entry.term);
                 previous.is_valid()
                     && [previous.term.max(1)].into_iter().chain(terms()).chain([self.term]).is_sorted()
-                    && entries.iter().all(|entry| !entry.is_configuration || Configuration::decode(&entry.data).is_ok())
+                    && entries.iter().all(|entry| {
+                        !entry.is_configuration
+                            || Configuration::decode(&entry.data).is_ok()
+                            || decode_jump(&entry.data).is_some()
+                    })
             }
             Body::AppendAccepted { index, .. } => *index < MAX_COUNTER,
             Body::AppendRejected { index, hint, .. } => *index < MAX_COUNTER && hint.index < MAX_COUNTER,
             Body::VoteRequest { last, commit, .. } => last.is_valid() && commit.is_valid(),
             Body::VoteResponse { commit, .. }
             | Body::PreVoteGrant { commit, .. }
+            | Body::CopyVoteGrant { commit }
             | Body::Heartbeat { commit, .. }
             | Body::CommitNotice { commit }
             | Body::HeartbeatResponse { commit, .. } => commit.is_valid(),
@@ -295,6 +305,10 @@ impl Envelope {
             Body::PreVoteGrant { commit, .. } => {
                 (message.commit, message.commit_term) = (commit.index, commit.term);
                 MessageType::MsgRequestPreVoteResponse
+            }
+            Body::CopyVoteGrant { commit } => {
+                (message.commit, message.commit_term) = (commit.index, commit.term);
+                MessageType::MsgRequestVoteResponse
             }
             Body::TimeoutNow => MessageType::MsgTimeoutNow,
             // The commit index stays 0: `raft-rs` panics on a heartbeat that commits past the end of the log.

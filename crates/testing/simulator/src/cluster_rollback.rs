@@ -53,7 +53,12 @@ impl Workload<'_> {
             cluster.list_hosts().iter().for_each(Host::kill);
         }
         let lost = self.collect_positions().await?;
-        cluster.list_members().iter().zip(&images).for_each(|(member, image)| member.restore_disk(image, true));
+        let is_block_level = !cluster.has_latest_version() || cluster.sample_event(0.5);
+        cluster
+            .list_members()
+            .iter()
+            .zip(&images)
+            .for_each(|(member, image)| member.restore_disk(image, is_block_level));
         if has_split {
             // The children of another shard take the numbers of the lost ones, unless the copy has begun the split.
             client.history.borrow_mut().splits = earlier_splits;
@@ -63,6 +68,10 @@ impl Workload<'_> {
         for (key, token) in &lost.tokens {
             let owner = client.history.borrow().find_shard(key, u64::MAX);
             for shard in client.list_shards().into_iter().filter(|&it| it == token.shard || Some(it) == owner) {
+                let first_index = self.write_until_acknowledged(&member, shard).await?.index;
+                if !is_block_level && first_index <= token.index {
+                    cluster.report_violation("rollback", format!("copied files repeat the version {first_index}"));
+                }
                 while self.write_until_acknowledged(&member, shard).await?.index < token.index {}
             }
         }
@@ -87,7 +96,8 @@ impl Workload<'_> {
                 self.check_tokens(tokens, *is_valid).await?;
             }
         }
-        metrics::counter!("simulator_cluster_rollbacks_total").increment(1);
+        let kind = if is_block_level { "in_place" } else { "copied_files" };
+        metrics::counter!("simulator_cluster_rollbacks_total", "kind" => kind).increment(1);
         Ok(())
     }
 

@@ -23,10 +23,13 @@ use crate::replay::RestoredNode;
 use crate::shared::{GROUPS_DIRECTORY, INCOMING_DIRECTORY};
 use crate::snapshot::Snapshot;
 use crate::wire::Position;
-use crate::{Configuration, GroupId, ReplicaId};
+use crate::{Configuration, GroupId, ReplicaHandle, ReplicaId};
 
 /// The tombstone of a group that no longer exists anywhere.
 pub(crate) const ALL_REPLICAS: ReplicaId = ReplicaId::MAX;
+
+/// See [`Driver::check_copied_files`].
+const COPY_QUORUM_TIMEOUTS: u64 = 5;
 
 /// The replicas that this disk has deleted. Creating one again would make it forget its votes.
 #[derive(Default)]
@@ -116,6 +119,7 @@ impl Driver {
         match Group::new(&mut self.context, &record, log) {
             Ok(mut group) => {
                 target.into_iter().for_each(|target| _ = group.set_target(target));
+                previous.iter().for_each(|previous| group.inherit_copy_state(previous));
                 previous.filter(|_| !record.resets_log).inspect(|previous| group.inherit_confirmation(previous));
                 group.start_unwritten(&mut self.context, record.resets_log);
                 self.insert_group(group);
@@ -171,6 +175,39 @@ impl Driver {
             _ => return false,
         }
         true
+    }
+
+    /// Records a finished checkpoint, or a failed one as `None`. One at the target of a jump replaces the replica's log.
+    pub(super) fn finish_checkpoint(&mut self, handle: &ReplicaHandle, mut checkpoint: Option<Arc<StoredCheckpoint>>) {
+        if handle.is_closed() {
+            return;
+        }
+        self.maintenance.is_requested = true;
+        let (id, (_, last_index)) = (handle.get_group(), handle.get_last_term_and_index());
+        if let Some(checkpoint) = checkpoint.take_if(|checkpoint| checkpoint.index > last_index) {
+            let snapshot = Snapshot { descriptor: handle.get_descriptor().clone(), checkpoint };
+            if self.install_snapshot(id, handle.get_replica_id(), snapshot) {
+                return;
+            }
+        }
+        if let Some(group) = self.groups.get_mut(&id) {
+            group.finish_checkpoint(&mut self.context, checkpoint);
+        }
+    }
+
+    /// Forgets that the node has started on copied files once no replica has needed that for a while. Replicas that the
+    /// metadata in the copy has planned are created meanwhile.
+    pub(super) fn check_copied_files(&mut self) {
+        let context = &mut self.context;
+        if !context.has_copied_files {
+            return;
+        }
+        if self.groups.values().any(|group| group.may_repeat_indexes()) {
+            self.copy_tick = context.tick;
+        } else if context.tick > self.copy_tick + COPY_QUORUM_TIMEOUTS * context.quorum_ticks {
+            context.has_copied_files = false;
+            context.peers.get_identity().forget_copied_files();
+        }
     }
 
     /// Deletes a replica that is no longer a member of its group.

@@ -169,6 +169,7 @@ impl Driver {
         if self.context.tick.is_multiple_of(self.context.quorum_ticks) {
             self.directory_users.retain(|_, user| user.try_recv() == Err(TryRecvError::Empty));
             self.context.write_throttle.remove_idle_tenants(self.context.now);
+            self.check_copied_files();
             self.update_gauges();
             self.update_problems();
         }

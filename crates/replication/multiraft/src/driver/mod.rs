@@ -78,6 +78,8 @@ pub(crate) struct Driver {
     next_tick_time: Instant,
     /// The last tick at which the WAL was not too large.
     small_wal_tick: u64,
+    /// The last tick at which a replica on copied files may have repeated indexes.
+    copy_tick: u64,
     shutdown: Option<Shutdown>,
 }
 
@@ -96,6 +98,7 @@ impl Driver {
             tick: 0,
             disturbance_tick: 0,
             has_slow_appends: false,
+            has_copied_files: identity.has_copied_files(),
             election_ticks: tuning.count_ticks(tuning.election_timeout),
             quorum_ticks: tuning.count_ticks(tuning.quorum_timeout),
             next_campaign_time: None,
@@ -125,6 +128,7 @@ impl Driver {
             must_join_round: false,
             next_tick_time: now,
             small_wal_tick: 0,
+            copy_tick: 0,
             shutdown: None,
         }
     }
@@ -283,12 +287,7 @@ impl Driver {
             Command::SetTarget(id, target) => self.update_group(id, |group, _| group.set_target(*target)),
             Command::ForceRecovery { group, start, sender } => self.begin_forced_recovery(group, start, sender),
             Command::RecreateGroup(recreation, stage) => self.recreate_group(recreation, stage),
-            Command::FinishCheckpoint(handle, checkpoint) => {
-                if let Some(group) = self.groups.get_mut(&handle.get_group()).filter(|_| !handle.is_closed()) {
-                    group.finish_checkpoint(&mut self.context, checkpoint);
-                    self.maintenance.is_requested = true;
-                }
-            }
+            Command::FinishCheckpoint(handle, checkpoint) => self.finish_checkpoint(&handle, checkpoint),
             Command::FinishWalRead(read) => {
                 self.context.wal_read_count -= 1;
                 if let Some(id) = self.context.groups_awaiting_wal_read.pop_first() {

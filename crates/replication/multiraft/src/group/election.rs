@@ -137,6 +137,9 @@ impl Group {
 
     pub(super) fn update_campaign_time(&mut self, context: &mut Context) {
         let has_unconfirmed_voter = self.is_leader() && self.has_unconfirmed_voter(context);
+        if self.is_leader() && self.raft.commit_to_current_term() && !has_unconfirmed_voter {
+            self.record_current_leader(context);
+        }
         let election = &mut self.election;
         let vote = (self.raft.term, self.raft.vote);
         let has_vote_changed = std::mem::replace(&mut election.observed_vote, vote) != vote;

@@ -78,6 +78,7 @@ impl Group {
         let is_current = commit.term == term && commit_index >= commit.index;
         if is_current {
             self.confirm_log_is_current(context);
+            self.record_current_leader(context);
             self.rollback_guard.record_complete_log(context.tick, self.raft.raft_log.last_index(), &self.handle);
         }
         // A snapshot may have covered the refused entries, so that no later append ends the refusal.

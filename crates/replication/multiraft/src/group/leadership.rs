@@ -71,6 +71,8 @@ pub(super) struct Leadership {
     pub next_read_context: u64,
     /// An entry that was appended after the current configuration took effect.
     pub configuration_barrier: Option<LogIndex>,
+    /// See [`Group::has_jump`].
+    pub has_jump: bool,
     /// The commit index at the previous tick.
     previous_commit_index: LogIndex,
     transfer_tick: Option<u64>,
@@ -80,7 +82,7 @@ pub(super) struct Leadership {
 
 impl Leadership {
     /// `first` is the empty entry with which the term begins.
-    pub fn new(first: Position, configuration: &Configuration, leader: ReplicaId, tick: u64) -> Self {
+    pub fn new(first: Position, configuration: &Configuration, leader: ReplicaId, tick: u64, has_jump: bool) -> Self {
         let mut leadership = Self {
             term: first.term,
             followers: Vec::new(),
@@ -88,6 +90,7 @@ impl Leadership {
             reads: VecDeque::new(),
             next_read_context: 0,
             configuration_barrier: Some(first.index),
+            has_jump,
             previous_commit_index: 0,
             transfer_tick: None,
             probe_tick: None,
@@ -121,6 +124,11 @@ impl Group {
         let is_current = self.is_leader() && self.raft.term == term;
         let leadership = self.leadership.as_mut().filter(|leadership| is_current && leadership.term == term)?;
         leadership.followers.iter_mut().find(|follower| follower.member.replica == replica)
+    }
+
+    /// Returns whether this replica leads a log that ends with a jump.
+    pub(super) fn awaits_jump(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.has_jump)
     }
 
     /// Returns whether `replica` responds, is ready, and has the entries that were committed one tick ago.
@@ -166,10 +174,10 @@ impl Group {
             self.raft.bcast_heartbeat();
         }
         self.send_heartbeats(context);
-        if transfer_age > 2 * context.quorum_ticks {
+        if transfer_age > 2 * context.quorum_ticks && !self.awaits_jump() {
             self.transfer_if_misplaced(context);
         }
-        if self.raft.lead_transferee.is_none() {
+        if self.raft.lead_transferee.is_none() && !self.awaits_jump() {
             self.confirm_configuration();
             self.propose_next_configuration(context);
         }

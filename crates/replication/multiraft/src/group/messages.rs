@@ -1,6 +1,6 @@
 //! Routes a group's incoming and outgoing messages.
 
-use raft::eraftpb::Message;
+use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{INVALID_ID, ProgressState};
 use raftsearch_transport::Lane;
 use smallvec::SmallVec;
@@ -103,7 +103,10 @@ impl Group {
                 }
             }
             Body::ReplicaAbsent => self.record_absent_voter(context, sender.replica),
-            Body::VoteResponse { is_granted: true, .. } => {
+            Body::VoteResponse { is_granted: true, .. } | Body::CopyVoteGrant { .. } => {
+                if matches!(envelope.body, Body::CopyVoteGrant { .. }) {
+                    self.record_copy_vote(context, &sender, envelope.term);
+                }
                 self.resume_campaign(envelope.term);
                 let was_leader = self.is_leader();
                 self.step(context, envelope);
@@ -123,29 +126,41 @@ impl Group {
         }
     }
 
-    /// Passes `message` to `raft-rs`. If that begins a campaign, its term is replaced before anything is written or sent.
+    /// Passes `message` to `raft-rs`, and adjusts a campaign or a leadership that this begins before it is written or sent.
     pub(super) fn step_raft(&mut self, context: &Context, message: Message) {
-        let (previous_term, message_count, sender) = (self.raft.term, self.raft.msgs.len(), message.from);
+        let (previous_term, was_leader, sender) = (self.raft.term, self.is_leader(), message.from);
         if let Err(error) = self.raft.step(message) {
             tracing::debug!(group = %self.id, "a message was ignored: {error}");
         }
+        if self.raft.term > previous_term && self.raft.vote == self.raft.id {
+            self.replace_campaign_term(context);
+            // A pre-vote that has passed the rollback guard confirms the voters, and so does a leader's transfer.
+            if sender != INVALID_ID {
+                self.confirmed_process_count = context.peers.get_process_count();
+            }
+        }
+        if self.is_leader() && !was_leader {
+            self.jump_if_copied(context);
+        }
+    }
+
+    /// Gives a new campaign its [unique term](crate::terms). A sole voter already leads, and has appended its first entry.
+    fn replace_campaign_term(&mut self, context: &Context) {
         let campaign_term = self.raft.term;
-        if campaign_term == previous_term || self.raft.vote != self.raft.id {
-            return;
-        }
         let term = create_next_term(campaign_term - 1, context.shared.runtime.random.generate_u64());
-        let raft = &mut self.raft;
-        raft.r.term = term;
-        let messages = &mut raft.msgs[message_count..];
-        messages.iter_mut().for_each(|message| message.term = term);
-        // A sole voter already leads, and has appended its first entry.
-        let sent_entries = messages.iter_mut().flat_map(|message| message.entries.iter_mut());
-        let entries = sent_entries.chain(&mut raft.r.raft_log.unstable.entries);
-        entries.filter(|entry| entry.term == campaign_term).for_each(|entry| entry.term = term);
-        // A pre-vote that has passed the rollback guard confirms the voters, and so does a leader's transfer.
-        if sender != INVALID_ID {
-            self.confirmed_process_count = context.peers.get_process_count();
-        }
+        self.raft.term = term;
+        let messages = self.raft.msgs.iter_mut().filter(|message| {
+            message.term == campaign_term
+                && matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgAppend)
+        });
+        messages.for_each(|message| message.term = term);
+        self.iter_unsent_entries().filter(|entry| entry.term == campaign_term).for_each(|entry| entry.term = term);
+    }
+
+    /// Returns the entries that `raft-rs` has not handed over yet, in its log and in its messages.
+    pub(super) fn iter_unsent_entries(&mut self) -> impl Iterator<Item = &mut Entry> {
+        let entries = self.raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut());
+        entries.chain(&mut self.raft.r.raft_log.unstable.entries)
     }
 
     pub(super) fn create_envelope(&self, to: ReplicaId, body: Body) -> Envelope {
@@ -190,6 +205,9 @@ impl Group {
                 }
                 &mut Body::VoteResponse { is_pre_vote: true, is_granted: true, commit } => {
                     envelope.body = self.create_pre_vote_grant(context, &recipient, commit);
+                }
+                &mut Body::VoteResponse { is_granted: true, commit, .. } if self.must_report_copy(context) => {
+                    envelope.body = Body::CopyVoteGrant { commit };
                 }
                 Body::AppendAccepted { .. } => batch = self.durability.entry_batch,
                 // It only denies a later term, so a hung disk need not delay it.

@@ -5,6 +5,7 @@
 
 mod backlog_allowance;
 mod compaction;
+mod copies;
 mod election;
 mod heartbeat;
 mod installation;
@@ -36,6 +37,7 @@ use raftsearch_runtime::{Instant, SpaceStatus};
 use self::backlog_allowance::BacklogAllowance;
 use self::compaction::Checkpoints;
 pub(crate) use self::compaction::CompactionLimits;
+use self::copies::CopyState;
 use self::election::Election;
 pub(crate) use self::installation::{check_next_epoch, create_epoch_checkpoint};
 use self::leadership::Leadership;
@@ -49,6 +51,7 @@ use self::withdrawal::Withdrawal;
 use self::write_throttle::WriteThrottle;
 use crate::driver::{Proposal, ReadSender};
 use crate::handle::ABSENT;
+use crate::jump::decode_jump;
 use crate::log::ReplicaLog;
 use crate::log_reports::LogQueries;
 use crate::log_writer::LogWriter;
@@ -92,6 +95,8 @@ pub(crate) struct Context {
     /// The last tick in which a peer's liveness or this node's health changed or the driver was late, which wakes all groups.
     pub disturbance_tick: u64,
     pub has_slow_appends: bool,
+    /// See [`raftsearch_identity::NodeIdentity::has_copied_files`].
+    pub has_copied_files: bool,
     pub election_ticks: u64,
     pub quorum_ticks: u64,
     /// The earliest campaign time of any group.
@@ -167,6 +172,7 @@ pub(crate) struct Group {
     rollback_guard: RollbackGuard,
     /// The processes of peers that this node had seen when a majority last elected or confirmed this replica.
     confirmed_process_count: u64,
+    copy_state: CopyState,
     leadership: Option<Leadership>,
     stalls: Stalls,
     proposals: Vec<Proposal>,
@@ -228,6 +234,7 @@ impl Group {
             election: Election::new(record.hard_state, context.tick),
             rollback_guard: RollbackGuard::default(),
             confirmed_process_count: 0,
+            copy_state: CopyState::new(context, record.group, record.hard_state.term),
             leadership: None,
             stalls: Stalls::default(),
             proposals: Vec::new(),
@@ -338,7 +345,8 @@ impl Group {
             let first = Position { index: self.raft.raft_log.last_index(), term };
             let is_first_leader = get_election_number(term) == 1 && first.index == self.configuration.index + 1;
             context.metrics.failovers.increment(u64::from(!is_first_leader && self.election.has_campaigned()));
-            self.leadership = Some(Leadership::new(first, &self.configuration, self.raft.id, context.tick));
+            self.leadership =
+                Some(Leadership::new(first, &self.configuration, self.raft.id, context.tick, self.has_jump()));
         }
         self.update_campaign_time(context);
     }
@@ -351,8 +359,11 @@ impl Group {
             if first_index > last_index {
                 break;
             }
-            for data in log.store.list_configurations(first_index..=last_index) {
-                if let Err(error) = self.apply_configuration(context, &data) {
+            for (index, data) in log.store.list_configurations(first_index..=last_index) {
+                if decode_jump(&data).is_some() {
+                    let term = self.raft.store().get_term(index).unwrap_or_default();
+                    self.record_committed_jump(context, Position { index, term });
+                } else if let Err(error) = self.apply_configuration(context, &data) {
                     self.halt(context, &format!("a configuration entry cannot be applied: {error:#}"));
                 }
             }

@@ -76,6 +76,13 @@ impl Group {
         if let Some(error) = self.find_refusal(context) {
             return refuse_proposals(context, self.proposals.drain(..), error);
         }
+        if self.awaits_jump() {
+            // The proposals are refused when the replica restarts at the jump's target, and are then repeated.
+            if self.is_checkpoint_failing(context) {
+                refuse_proposals(context, self.proposals.drain(..), ProposeError::DiskFull);
+            }
+            return;
+        }
         let is_exempt = |proposal: &Proposal| proposal.is_exempt && context.space.level < SpaceLevel::Throttled;
         if self.is_backlogged(context, 1) {
             let proposals = self.proposals.extract_if(.., |proposal| !is_exempt(proposal));

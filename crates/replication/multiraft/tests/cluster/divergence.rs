@@ -43,12 +43,7 @@ fn logs_that_diverge_in_one_election_halt() {
 #[test]
 fn a_diverged_log_halts_although_the_other_branch_is_compacted() {
     run_group(Tuning::create_for_small_logs(), async |cluster| {
-        for node in cluster.list_nodes() {
-            let identity = cluster.find_node(node).unwrap().get_identity().clone();
-            let raise_version =
-                async move { identity.raise_cluster_version(raftsearch_model::FormatVersion::V6).await };
-            assert_eq!(cluster.get_host(node).run(raise_version).await, Some(true));
-        }
+        cluster.raise_to_latest_version().await;
         assert_diverged_logs_halt(cluster, 1_000).await;
     });
 }

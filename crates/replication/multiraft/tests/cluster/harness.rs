@@ -113,6 +113,14 @@ impl Cluster {
         });
     }
 
+    pub async fn raise_to_latest_version(&self) {
+        for node in self.list_nodes() {
+            let identity = self.find_node(node).unwrap().get_identity().clone();
+            let raise = async move { identity.raise_cluster_version(raftsearch_model::FormatVersion::LATEST).await };
+            assert_eq!(self.get_host(node).run(raise).await, Some(true));
+        }
+    }
+
     pub fn find_node(&self, node: u64) -> Option<MultiRaft> {
         self.nodes.lock().get(&node).filter(|_| self.get_host(node).is_running()).cloned()
     }

@@ -1,5 +1,6 @@
 //! Tests of whole simulated clusters with a toy state machine.
 
+mod copies;
 mod crashes;
 mod divergence;
 mod elections;

@@ -7,7 +7,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select;
-use raftsearch_model::{CollectionRequest, Consistency, ErrorCode, Operation, SearchRequest, WriteOptions};
+use raftsearch_model::{Change, CollectionRequest, Consistency, ErrorCode, Operation, SearchRequest, WriteOptions};
+use raftsearch_multiraft::GroupId;
+use raftsearch_node::Node;
+use raftsearch_shard::{Command, Fence};
 use raftsearch_simulator::SimulatedNode;
 
 use crate::harness::*;
@@ -103,5 +106,36 @@ fn retry_completes_a_split_write_that_lost_its_majority() {
         assert!(second.iter().all(Result::is_ok) && second.starts_with(&first[..applied_count]), "{second:?}");
         assert_eq!(count_entries(&second), 4);
         assert_eq!(list_tickets(&idle).await, Vec::from_iter(0..LINE_COUNT));
+    });
+}
+
+/// The first part of the retry has one line with a result, and meets a frozen shard. The freeze ends before the second part.
+#[test]
+fn lines_of_a_retry_apply_in_order_although_a_switch_is_aborted_between_its_parts() {
+    run_scenario(0..2, (1, 3), async |harness| {
+        let [member, _] = create_collection(harness).await;
+        let create_patch = |id| Operation { change: Change::Patch(Default::default()), ..create_delete(id) };
+        let mut operations = vec![create_put(0, "open"), create_put(1, "open")];
+        operations.extend((2..2100).map(create_patch).chain([create_put(1, "closed")]));
+        let write_lines = async |line_count: usize| {
+            let (operations, line_numbers) = (operations.clone(), Vec::from_iter(0..line_count));
+            let options = WriteOptions { idempotency_key: Some("key".into()), timeout: Duration::from_secs(5) };
+            let write = async move |node: Node| node.write_lines(COLLECTION, &operations, &line_numbers, options).await;
+            member.call(TIMEOUT, write).await.unwrap().unwrap()
+        };
+        write_lines(1).await;
+        let replicas =
+            (1..=3).map(|node| harness.cluster.get_multiraft(node).unwrap().get_replica(GroupId(2)).unwrap());
+        let leader = replicas.into_iter().find(|replica| replica.is_leader()).unwrap();
+        let freeze_index = leader.propose(Command::SetFence(Fence::Frozen(1)).encode()).await.unwrap().index;
+        let lift_fence = async {
+            while leader.get_last_term_and_index().1 == freeze_index {
+                harness.cluster.simulation.sleep(Duration::from_micros(10)).await;
+            }
+            leader.propose(Command::SetFence(Fence::Lifted(1)).encode()).await.unwrap();
+        };
+        let (results, ()) = futures::join!(write_lines(operations.len()), lift_fence);
+        let [first, last] = [1, operations.len() - 1].map(|line| results[line].clone().unwrap().token.index);
+        assert!(first <= last, "line 1 has the version {first}, and the last line {last}");
     });
 }

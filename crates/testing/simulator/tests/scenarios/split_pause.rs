@@ -20,7 +20,6 @@ fn children_elect_their_leaders_at_the_first_attempt_on_slow_logs() {
         split_shard(&member, 0).await;
         let children = multiraft.list_groups().into_iter().filter(|group| !earlier_groups.contains(group));
         let terms = children.map(|group| multiraft.get_replica(group).unwrap().get_last_term_and_index().0);
-        // A derived log begins in term 1.
-        assert_eq!(Vec::from_iter(terms), [2, 2]);
+        assert_eq!(Vec::from_iter(terms.map(raftsearch_multiraft::get_election_number)), [1, 1]);
     });
 }
