@@ -29,14 +29,14 @@ did, the product was fixed, or the bug stays listed as open. Where a page misdes
 | `no_quorum` comes after 1 s of silence, or after 1.75 s | Page: the leader steps down after 1 s, and clients get the refusal after 1.75 s | `node_without_a_replica_holds_no_write_two_seconds_after_a_pause` |
 | An upgrade keeps the command line, but the first node of a grown cluster exits | Page: the upgrade from 0.3.0 has a table of preparations | `test_member_of_a_grown_cluster_exits_if_its_settings_could_found_another` |
 | One command line suits every start, but emptied founders can found a second cluster | Page: the exception is named wherever the rule is. Empty founders that nobody contacts cannot tell this from a first start | `wiped_majority_waits_for_the_survivor_instead_of_founding` |
-| Reads, deletes and purges work on full disks, but can wait or fail | No change of the promise. The failures are [open bugs](../../README.md#full-disks) | `deletions_and_a_purge_free_full_disks`, and those bugs' expected failures |
+| Reads, deletes and purges work on full disks, but can wait or fail | No change of the promise. The failures are [open bugs](../../docs/known-issues.md#full-disks) | `deletions_and_a_purge_free_full_disks`, and those bugs' expected failures |
 | An only replica repairs one damaged block, but not a file's last, or one of the log | Product: [a copy of the directory](last-block-stops-only-replica.md). Page: a node exits only if both copies of a log block are damaged | `test_only_replica_repairs_the_last_block_of_each_file_after_a_stop`, `test_only_replica_survives_a_damaged_log_record` |
 | An upgrade keeps API keys valid, but those with an ambiguous filter get a 403 | Page: a step. The old release did not record which meaning such a key has, so a guess could leak documents | `test_api_key_gains_no_document_through_upgrades` |
 | The commands of either release will do, but those of 0.3.0 fail or omit collections | Page: only 0.4.0 and 0.5.0 will do, and older commands are upgraded before they run again | `tests/test_earlier_clients.py` |
 | Backups in a directory keep their format, but 0.3.0 refuses them from version 4 | Changelog of 0.4.0: only the names of their objects stay | `manifest.rs`, read |
 | The alerts show the health's conditions, but some had none | Product: [eight gauges and nine alerts](health-reasons-without-alerts.md) | `each_problem_has_a_gauge_and_an_alert` |
 | Wait for `safe_to_stop`, which is never true below three replicas, and which Kubernetes does not ask | Page: what to do below three replicas, and when `/ready` suffices. The manifest still does not notice another node's failure during an update | `only_replica_of_a_shard_is_never_safe_to_stop` |
-| An unadopted copy never replaces the original, but two kinds did | Product, earlier. One case [is open](../../README.md#wrong-answers): nodes that have missed the adoption | `tests/test_clones.py`, `tests/test_moved_node.py` |
+| An unadopted copy never replaces the original, but two kinds did | Product, earlier. One case [is open](../../docs/known-issues.md): nodes that have missed the adoption | `tests/test_clones.py`, `tests/test_moved_node.py` |
 | Idempotency keys last 10 minutes, or 15 | Page: 10 are promised, and they take memory for 15 | `idempotency_keys_survive_a_restart_and_then_expire_with_their_files` |
 | `admin` allows restoring, but `restore` needs `write` too | Page: both. Otherwise `admin` could write any document | `test_limited_keys_restore_their_collection_and_write_no_empty_backup` |
 

@@ -1,6 +1,6 @@
 # The tests of open bugs
 
-The README lists all [known issues](../../README.md#known-issues). A gap that a fix left is described in that fix's entry.
+The manual lists all [known issues](../../docs/known-issues.md). A gap that a fix left is described in that fix's entry.
 
 Most expected failures are in [tests/known_issues](../../tests/known_issues). These are beside the tests of their fixes:
 

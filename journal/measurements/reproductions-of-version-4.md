@@ -18,7 +18,7 @@ Each reproduction script shows one past bug on real processes. All 275 cases tha
 | Timing on the loaded machine | 0 |
 | Cause not determined | 1 |
 
-So [Known issues](../../README.md#known-issues) needs no new row. Copies of 23 cases were adapted and run once each, up to four at a time on 3 cores: 22 passed, and one stayed inconclusive.
+So [Known issues](../../docs/known-issues.md) needs no new row. Copies of 23 cases were adapted and run once each, up to four at a time on 3 cores: 22 passed, and one stayed inconclusive.
 The copies were not run against a build with the bug, no other model has checked them, and they are not kept. The tests named below were not run for this entry.
 
 ## Intended changes
