@@ -73,8 +73,8 @@ def reembed_documents(
         ValueError: If a document has chunks, and `embed_chunks` is None, or if `source` is `target`.
         CursorExpiredError: If deletions were missed, or `target` lost writes. Start again with an empty `target`.
         VersionConflictError: If `target` has copies from another source, or without `cursor`, a document that
-            `source` lacks. Also if a document of `source` is copied again after its deletion in `target`, or with an API
-            key that cannot search `target`, after an edit there.
+            `source` lacks. Also if a document of `source` is copied again after its deletion in `target`, or with an
+            API key that cannot search `target`, after an edit there.
         ApiError: If `target` refused a document, or is not the collection of `cursor`.
     """
     # A feed from the beginning has no deletion of a document that an earlier call wrote. So a new copy fences the puts
@@ -178,7 +178,7 @@ def reembed_documents(
         if is_fenced or line["op"] == "delete":
             return is_fenced
         if is_repetition:
-            # A user may have deleted it. Or `target` was emptied while `source` lacked it, before a rollback of `source`.
+            # A user has deleted it, or `target` was emptied before a rollback of `source` brought it back.
             message = f"id {line['id']!r} was deleted in `target` after an earlier copy, but `source` has it; "
             raise VersionConflictError(conflict.code, message + "delete it in `source` too, or use an empty `target`")
         # A copy of a higher version than the source has now is of another collection or history.

@@ -299,7 +299,12 @@ fn adopted_node_changes_its_address_by_another_adoption_a_drain_or_a_move_of_the
             cluster.hosts[1].kill();
             cluster.hosts[2].get_disk().restore_files(&cluster.hosts[SPARE_HOST].get_disk().create_image());
             match change {
-                "adoption" => cluster.adopt_and_start(2, cluster.create_config(2)),
+                "adoption" => {
+                    let config = cluster.create_config(2);
+                    cluster.hosts[2].get_disk().wipe();
+                    cluster.hosts[2].start().disk.create_directory(&config.data_directory).unwrap();
+                    cluster.adopt_and_start(2, config);
+                }
                 "drain" => {
                     cluster.get_identity(0).remove_peer(2);
                     cluster.simulation.sleep(SECOND).await;

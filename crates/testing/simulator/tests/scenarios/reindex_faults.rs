@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use raftsearch_model::{
-    CollectionRequest, Consistency, Error, ErrorCode, NodeId, RecoveryRequest, ReindexPhase, Result, SearchRequest,
+    CollectionRequest, Consistency, ErrorCode, NodeId, RecoveryRequest, ReindexPhase, Result, SearchRequest,
     Token, WriteOptions, get_epoch,
 };
 use raftsearch_multiraft::GroupId;
