@@ -5,16 +5,11 @@ import time
 
 import pytest
 
+from support.disks import roll_back_in_place
 from support.network import PartitionableCluster, list_cut_links
 from support.system import poll_until
 
 LARGE_PACKET_LOSS_SECONDS = 6
-
-
-def roll_back_in_place(copy, directory):
-    """Keep the inodes of the identity files, as a block-level snapshot does."""
-    shutil.rmtree(directory / "data")
-    shutil.copytree(copy, directory, dirs_exist_ok=True)
 
 
 @pytest.mark.parametrize(

@@ -47,7 +47,7 @@ that answers a probe. Without such a majority the leader steps down. Frames are 
 |---|---|
 | A node listens only after it has read its log, so its peers take it for stopped | Reproduced, and fixed: it listens first. An election that depends on a restarted voter now waits for that read |
 | A snapshot reuses a diverged replica's files | The second gap above |
-| `commit_batch` continues after fenced lines | LEAD3 |
+| `commit_batch` continues after fenced lines | No wrong answer. A frozen shard refuses a whole entry, so only retired shards return fenced lines beside others, and they apply nothing. `lines_of_a_retry_apply_in_order_although_a_switch_is_aborted_between_its_parts` passed without any change. By reading, a retry's line can still be `outcome_unknown` after a refused one, because an earlier attempt may have applied it |
 
 ## Tests
 

@@ -109,10 +109,19 @@ def copy_directory(source, destination):
     temporary.rename(destination)
 
 
+def roll_back_in_place(copy, directory):
+    """Keep the inodes of the identity files, as a block-level snapshot does."""
+    shutil.rmtree(directory / "data")
+    shutil.copytree(copy, directory, dirs_exist_ok=True)
+
+
 def copy_stopped_directory(cluster, source, destination):
-    """Copy `source` to `destination` while node 1 is stopped."""
+    """Copy `source` to `destination` while node 1 is stopped. Its rollback is in place, so versions repeat."""
     cluster.stop_node(1, signal.SIGTERM)
-    copy_directory(source, destination)
+    if destination == cluster.get_data_directory(1):
+        roll_back_in_place(source, destination)
+    else:
+        copy_directory(source, destination)
     cluster.start_node(1)
     cluster.wait_until_ready()
 

@@ -217,7 +217,7 @@ fn known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone() 
             for member in [&healthy, &slow] {
                 let send_search = async |index: u64| {
                     harness.sleep_millis(index * 2 / 3).await;
-                    harness.search(member, create_search(Consistency::Validated)).await.unwrap().err()
+                    harness.search(member, create_search(Consistency::Validated)).await?.err()
                 };
                 let errors = join_all((0..6000).map(send_search)).await.into_iter().flatten();
                 let refusal_count = errors.filter(|error| error.code == ErrorCode::Overloaded).count();

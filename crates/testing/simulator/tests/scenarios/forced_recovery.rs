@@ -393,8 +393,13 @@ fn recover_after_two_missed_reindexes(is_interrupted: bool) {
         let mut lost = cluster.list_members();
         lost.retain(|member| ![source.id, outdated.id, current.id].contains(&member.id));
         let lost_nodes = Vec::from_iter(lost.iter().map(|member| member.id));
-        let request =
-            RecoveryRequest { lost_nodes, source_node: Some(7), accept_data_loss: true, ..Default::default() };
+        let request = RecoveryRequest {
+            lost_nodes,
+            source_node: Some(7),
+            accept_data_loss: true,
+            accept_repeated_writes: true,
+            ..Default::default()
+        };
         let recover = async {
             harness.reconnect_without_leader().await;
             // The recovered metadata then reaches `current` before the request's second plan.

@@ -129,8 +129,11 @@ fn damaged_replica_is_reported_until_it_is_rebuilt() {
 fn shard_whose_only_replica_is_damaged_is_red() {
     run_scenario(0..2, (1, 1), async |harness| {
         let [owner, ..] = harness.list_roles().await;
+        // Without a file that cannot be read, the replica would reopen in the next tick.
+        harness.commit(&owner, (0..10).map(|id| create_put(id, "open"))).await;
+        harness.cluster.purge_collection(&owner).await.unwrap();
         owner.host.get_disk().set_failing_paths("/groups/1");
-        owner.host.get_disk().set_failing_operation(Some(DiskOperation::Write));
+        owner.host.get_disk().set_failing_operation(Some(DiskOperation::Read));
         harness.cluster.get_multiraft(owner.id).unwrap().get_replica(GroupId(1)).unwrap().report_corruption();
         assert_eq!(get_status(&owner).await, Some(HealthStatus::Red));
         owner.host.get_disk().set_failing_operation(None);

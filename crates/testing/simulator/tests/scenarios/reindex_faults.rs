@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use raftsearch_model::{
-    CollectionRequest, Consistency, ErrorCode, NodeId, RecoveryRequest, ReindexPhase, Result, SearchRequest,
-    Token, WriteOptions, get_epoch,
+    CollectionRequest, Consistency, ErrorCode, NodeId, RecoveryRequest, ReindexPhase, Result, SearchRequest, Token,
+    WriteOptions, get_epoch,
 };
 use raftsearch_multiraft::GroupId;
 use raftsearch_node::{Node, Tuning};

@@ -426,7 +426,11 @@ fn search_during_slow_replay(replay_duration: Duration) {
 
 #[test]
 fn long_replay_of_the_metadata_fails_only_searches_that_depend_on_it() {
-    run_scenario(0..2, (1, 3), async |harness| {
+    // With small logs, a later checkpoint can leave nothing to replay.
+    let tuning =
+        || raftsearch_node::Tuning { raft: Default::default(), ..raftsearch_node::Tuning::create_for_simulation() };
+    let create_cluster = |simulation| raftsearch_simulator::Cluster::new(simulation, 3, 0, tuning());
+    run_scenario_on(0..2, create_cluster, (1, 3), async |harness| {
         let member = set_synonyms_after_checkpoint(harness).await;
         restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
         assert_eq!(
