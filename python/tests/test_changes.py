@@ -136,7 +136,12 @@ def test_repeated_copy_replaces_vectors_but_no_edit_of_the_target(client: Client
     target.put("edited", vector=[9])
     target.delete("deleted")
     client.reindex(target.name, shards=3)
+    with pytest.raises(VersionConflictError, match="id 'deleted' was deleted in `target`"):
+        copy_documents(2)
+    assert target.get("deleted") is None
+    source.delete("deleted")
     assert copy_documents(2) == [[2], [9], None]
+    source.put("deleted")
     target.delete_by_query(filter={})
     assert copy_documents(3) == [[3]] * 3
 
