@@ -1,5 +1,7 @@
 //! The return of all disks to a copy, after which log indexes repeat.
 
+use std::rc::Rc;
+
 use raftsearch_model::{
     Change, ChangesRequest, DocumentKey, ErrorCode, ExpectedVersion, FeedCursor, FeedStart, Operation, ReindexRequest,
     SearchRequest, Token, WriteOptions,
@@ -7,6 +9,7 @@ use raftsearch_model::{
 use raftsearch_node::Node;
 use raftsearch_simulation::Host;
 
+use crate::SimulatedNode;
 use crate::client::{ADMINISTRATION_TIMEOUT, COLLECTION_NAME};
 use crate::convergence::PROGRESS_TIMEOUT;
 use crate::scenario::choose;
@@ -25,7 +28,12 @@ impl Workload<'_> {
         let (client, cluster) = (self.client, self.client.cluster);
         let kept = self.collect_positions().await?;
         client.wait_until_converged().await?;
-        if cluster.has_damaged_member() {
+        // After an adoption, the lost logs could jump too far for any writes to catch up.
+        let may_jump = |member: &Rc<SimulatedNode>| {
+            cluster.get_multiraft(member.id).is_none_or(|multiraft| multiraft.get_identity().has_copied_files())
+        };
+        let has_settled = || !cluster.list_members().iter().any(may_jump);
+        if cluster.has_damaged_member() || !cluster.simulation.wait_until(PROGRESS_TIMEOUT, has_settled).await {
             return Ok(());
         }
         let member = cluster.choose_member();
@@ -53,7 +61,7 @@ impl Workload<'_> {
             cluster.list_hosts().iter().for_each(Host::kill);
         }
         let lost = self.collect_positions().await?;
-        let is_block_level = !cluster.has_latest_version() || cluster.sample_event(0.5);
+        let is_block_level = cluster.sample_event(0.5);
         cluster
             .list_members()
             .iter()
