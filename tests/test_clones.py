@@ -110,7 +110,7 @@ def test_adopted_empty_directory_replaces_a_stopped_node_for_good(tmp_path):
         cluster.stop_node(3)
         cluster.get_data_directory = lambda node: tmp_path
         cluster.get_peer_port = lambda node: cluster.get_port(node) + (21 if node == 3 else 1)
-        assert "--address" in run_command("adopt", "--data-dir", tmp_path).stderr
+        assert "needs --address" in run_command("adopt", "--data-dir", tmp_path).stderr
         cluster.adopt_directory(3)
         cluster.join_node(3)
         cluster.wait_until_green()

@@ -14,7 +14,7 @@ In a run without the second write, the first was lost too, and the cluster was s
 | Node 2 discards the original's start once it learns of the adoption | That spares the successor, but both majorities have committed other entries at the same indexes by then. The original's write would be lost instead |
 | **The successor does not start until every other node has stored its boot** | Chosen. That boot contradicts the original's history, so every node then rejects the original |
 
-The successor learns the current members from its peers, because one may have joined or left since it stopped. `adopt` no longer changes the identity files, and lost its form without `--address`, which released a waiting copy.
+The successor learns the current members from its peers, because one may have joined or left since it stopped. `adopt` no longer changes the identity files, so its form without `--address` no longer releases a waiting copy. That form is still accepted, because scripts call it after each restore.
 
 **Cost.** While a node is down, an adopted or copied directory waits. The ways out are to start that node, also empty, to drain it, or to adopt an empty directory instead.
 

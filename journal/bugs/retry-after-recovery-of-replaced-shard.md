@@ -24,3 +24,6 @@ No wait is needed if the kept replica is retired, and so has all keys. From clus
 A shard still honors the record of the first fix, because a node of 0.5.0 can plan a recovery during an upgrade.
 
 **Tests.** `recovery_waits_only_if_it_loses_keys_from_before_a_switch_and_then_refuses_no_keyed_write` replaces the two scenarios of the first fix. The expected failures are now in `tests/test_lost_idempotency_keys.py`.
+
+The earlier reproduction `recovered_metadata_names_retired_shards` recovers right after a switch that its survivor has missed, and so now needs `accept_repeated_writes`.
+`a_switch_that_a_forced_recovery_of_the_metadata_has_lost_is_repeated` checks the same after the wait.

@@ -16,9 +16,14 @@ const FILE_NAME: &str = "adopted-address";
 /// What a directory may contain if no node has used it.
 const EMPTY_DIRECTORY_NAMES: [&str; 3] = ["lost+found", "lock", FILE_NAME];
 
-/// Records that `directory` is the one of its node at `address`. It returns that node's id, or `None` for an empty directory.
-/// A directory with data then starts once every other member has stored the adoption. This blocks.
-pub fn adopt_directory(runtime: &Runtime, directory: &Path, address: &str) -> Result<Option<NodeId>, IdentityError> {
+/// Records that `directory` is the one of its node at `address`, by default that of its last start. It returns that
+/// node's id, or `None` for an empty directory. One with data starts once every other member has stored the adoption.
+/// This blocks.
+pub fn adopt_directory(
+    runtime: &Runtime,
+    directory: &Path,
+    address: Option<&str>,
+) -> Result<Option<NodeId>, IdentityError> {
     let create_error = || IdentityError::NotAMember(directory.to_owned());
     let names = runtime.disk.list_directory(directory).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => create_error(),
@@ -29,16 +34,18 @@ pub fn adopt_directory(runtime: &Runtime, directory: &Path, address: &str) -> Re
         return Err(create_error());
     }
     let _lock = lock_directory(runtime, directory)?;
-    let node_id = match is_empty {
+    let identity = match is_empty {
         true => None,
-        false => Some(IdentityFiles::open(runtime, directory)?.1.ok_or_else(create_error)?.node_id),
+        false => Some(IdentityFiles::open(runtime, directory)?.1.ok_or_else(create_error)?),
     };
+    let recorded_address = identity.as_ref().and_then(|identity| identity.address_history.own_address.as_deref());
+    let address = address.or(recorded_address).ok_or_else(create_error)?;
     remove_adoption(runtime, directory)?;
     let file = runtime.disk.create_file(&directory.join(FILE_NAME))?;
     file.write_all_at(address.as_bytes(), 0)?;
     file.sync()?;
     runtime.disk.sync_directory(directory)?;
-    Ok(node_id)
+    Ok(identity.map(|identity| identity.node_id))
 }
 
 /// Returns whether `directory` has been adopted at `address`, and the metadata may not have that address yet. This blocks.

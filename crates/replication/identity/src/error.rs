@@ -28,7 +28,7 @@ pub enum IdentityError {
     )]
     StandaloneMember(Vec<String>),
     /// The directory cannot be adopted, because no member has used it, or its identity files are damaged.
-    #[error("{0} is not the data directory of a cluster's member; an empty directory must exist before it is adopted")]
+    #[error("{0} is not the data directory of a cluster's member; an empty directory must exist, and needs --address")]
     NotAMember(PathBuf),
     /// The data directory is empty, and its volume could not hold the largest write with its checkpoint and its rewrite.
     #[error("the volume of data directory {directory} has {total_bytes} bytes, but a node needs at least {min_bytes}")]

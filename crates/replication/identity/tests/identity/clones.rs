@@ -204,7 +204,7 @@ fn earlier_directory_of_an_adopted_node_does_not_replace_it() {
             }
             let runtime = host.start();
             runtime.disk.create_directory(&config.data_directory).unwrap();
-            adopt_directory(&runtime, &config.data_directory, config.get_advertise_address()).unwrap();
+            adopt_directory(&runtime, &config.data_directory, Some(config.get_advertise_address())).unwrap();
             cluster.start_with_config(SPARE_HOST, config.clone());
             wait_until_heard(&cluster, &[SPARE_HOST], 2).await;
             host.kill();

@@ -102,7 +102,8 @@ impl Cluster {
 
     pub fn adopt_and_start(&self, host_index: usize, config: IdentityConfig) {
         let runtime = self.hosts[host_index].start();
-        raftsearch_identity::adopt_directory(&runtime, &config.data_directory, config.get_advertise_address()).unwrap();
+        raftsearch_identity::adopt_directory(&runtime, &config.data_directory, Some(config.get_advertise_address()))
+            .unwrap();
         self.start_with_config(host_index, config);
     }
 

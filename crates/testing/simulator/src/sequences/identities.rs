@@ -75,7 +75,7 @@ impl Workload<'_> {
         member.start();
         self.check_start_waits(&member, "at another address").await;
         let directory = member.config.borrow().data_directory.clone();
-        adopt_directory(&member.host.start(), &directory, &address).map_err(|error| error.to_string())?;
+        adopt_directory(&member.host.start(), &directory, Some(&address)).map_err(|error| error.to_string())?;
         member.host.cut_power();
         self.check_disk_is_kept(&member, disk_id).await
     }

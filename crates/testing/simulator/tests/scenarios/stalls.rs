@@ -432,7 +432,8 @@ fn long_replay_of_the_metadata_fails_only_searches_that_depend_on_it() {
             let member = set_synonyms_after_checkpoint(harness).await;
             let applied_index = get_metadata_replica(&member).get_applied_index();
             restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
-            if get_metadata_replica(&member).get_applied_index() < applied_index {
+            let replica = harness.cluster.get_multiraft(member.id).and_then(|it| it.get_replica(GroupId::METADATA));
+            if replica.is_none_or(|replica| replica.get_applied_index() < applied_index) {
                 break member;
             }
             harness.converge().await;
