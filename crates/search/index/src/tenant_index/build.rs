@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
 
 use raftsearch_blockfile::{Corruption, ReadScope};
-use raftsearch_runtime::{HashMap, Reservation, Runtime};
-use raftsearch_vector::{QuantizedCopy, QuantizedCopyWriter, VectorSpace};
+use raftsearch_runtime::{HashMap, MemoryBudget, MemoryUse, Reservation, Runtime};
+use raftsearch_vector::{TenantVectors, TenantVectorsWriter, VectorSpace};
 
 use super::keyword::{self, KeywordIndex};
-use super::maintenance::JOB_COUNT;
+use super::maintenance::{JOB_COUNT, compute_max_batch_bytes};
 use super::{Batch, MaskStore, Part, SegmentSet, TenantIndex, find_part};
 use crate::IndexError;
 use crate::segment::Segment;
@@ -16,6 +16,8 @@ use crate::source::Shared;
 
 /// A tenant with fewer rows is in few segments, and its entry would take more memory than its rows.
 const MIN_TENANT_ROWS: u32 = 16;
+/// With fewer rows, searching the postings of the segments is as fast.
+const MIN_KEYWORD_ROWS: u32 = 128;
 /// The build of a tenant is one step, which takes minutes at this size.
 const MAX_TENANT_ROWS: u32 = 32 << 20;
 /// A tenant gets a [`MaskStore`] from this many rows, if its parts have the second number on average.
@@ -24,7 +26,7 @@ const MIN_STORED_MASK_ROWS: [usize; 2] = [4096, 512];
 const BATCH_BYTES: u64 = 32 << 20;
 
 /// A build gives way to waiting searches after this many rows.
-const ROWS_PER_PAUSE: usize = 64;
+const ROWS_PER_PAUSE: u32 = 64;
 
 /// What the build of one batch reads.
 pub(super) struct BuildInput<'a> {
@@ -46,6 +48,8 @@ pub(super) struct PlannedTenant {
     /// The end of the offsets.
     pub row_count: u32,
     pub parts: Vec<Part>,
+    /// About how many bytes the keyword index takes at most, or 0 if the tenant gets none.
+    pub keyword_bytes: u64,
 }
 
 impl PlannedTenant {
@@ -62,11 +66,15 @@ impl PlannedTenant {
         }
     }
 
-    /// Returns the memory of the tenant's entry in a half-empty table, and of its [`raftsearch_vector::RowLanes`].
+    /// Returns about how many bytes the index takes at most.
+    fn estimate_bytes(&self, space: VectorSpace) -> u64 {
+        let row_bytes = TenantVectors::estimate_row_bytes(space).unwrap_or(0) as u64;
+        u64::from(self.row_count) * row_bytes + self.count_entry_bytes() + self.keyword_bytes
+    }
+
+    /// Returns the memory of the tenant's entry in a half-empty table.
     fn count_entry_bytes(&self) -> u64 {
-        let lane_bytes = if self.stores_masks() { self.row_count as usize * size_of::<u32>() } else { 0 };
-        (2 * size_of::<(u64, Arc<TenantIndex>)>() + size_of::<TenantIndex>() + size_of_val(&*self.parts) + lane_bytes)
-            as u64
+        (2 * size_of::<(u64, Arc<TenantIndex>)>() + size_of::<TenantIndex>() + size_of_val(&*self.parts)) as u64
     }
 }
 
@@ -80,7 +88,12 @@ pub(super) struct Plan {
 
 impl Plan {
     /// Plans the share of the tenants that belongs to job `job_index`.
-    pub fn new(segments: SegmentSet, space: VectorSpace, job_index: usize) -> Result<Self, Corruption> {
+    pub fn new(
+        segments: SegmentSet,
+        space: VectorSpace,
+        job_index: usize,
+        budget: &MemoryBudget,
+    ) -> Result<Self, Corruption> {
         let mut tenants = HashMap::<u64, PlannedTenant>::default();
         for (segment_index, segment) in (0..).zip(segments.iter()) {
             let Some(segment) = segment.upgrade() else { continue };
@@ -97,6 +110,7 @@ impl Plan {
                     row_count: partition.row_count,
                     offset,
                 });
+                tenant.keyword_bytes += keyword::estimate_bytes(partition);
                 (tenant.hash, tenant.row_count) = (partition.tenant_hash, offset.saturating_add(partition.row_count));
             }
         }
@@ -104,6 +118,7 @@ impl Plan {
         let mut tenants: Vec<_> = tenants.into_values().filter(is_indexed).collect();
         tenants.iter_mut().filter(|tenant| tenant.stores_masks()).for_each(PlannedTenant::align_parts);
         tenants.sort_unstable_by_key(|tenant| (tenant.row_count, Reverse(tenant.hash)));
+        fit_keyword_indexes(&mut tenants, space, budget);
         Ok(Self { segments, space, tenants: tenants.into_iter().skip(job_index).step_by(JOB_COUNT).collect() })
     }
 
@@ -113,15 +128,16 @@ impl Plan {
     }
 
     /// Returns the number of tenants of the next batch and about how many bytes it takes at most, or `None` at the end.
-    pub fn measure_batch(&self, input: &BuildInput<'_>) -> Option<(usize, u64)> {
-        let (_scope, row_bytes) = (ReadScope::enter(), QuantizedCopy::estimate_row_bytes(self.space).unwrap_or(0));
+    /// Only a batch of one tenant exceeds `max_bytes`.
+    pub fn measure_batch(&self, max_bytes: u64) -> Option<(usize, u64)> {
         let (mut tenant_count, mut byte_count) = (0, 0);
         for tenant in self.tenants.iter().rev() {
-            if byte_count >= BATCH_BYTES {
+            if byte_count >= BATCH_BYTES
+                || (tenant_count > 0 && byte_count + tenant.estimate_bytes(self.space) > max_bytes)
+            {
                 break;
             }
-            byte_count += u64::from(tenant.row_count) * row_bytes as u64 + tenant.count_entry_bytes();
-            byte_count += keyword::estimate_bytes(input, tenant);
+            byte_count += tenant.estimate_bytes(self.space);
             tenant_count += 1;
         }
         (tenant_count > 0).then_some((tenant_count, byte_count))
@@ -141,37 +157,53 @@ impl Plan {
         let tenants = self.tenants.split_off(self.tenants.len() - tenant_count);
         let _scope = ReadScope::enter();
         let keyword_indexes = keyword::build_indexes(input, &tenants)?;
-        let copy = build_vectors(input, &tenants)?;
+        let (vectors, vector_bytes) = build_vectors(input, &tenants)?;
         let entry_bytes: u64 = tenants.iter().map(PlannedTenant::count_entry_bytes).sum();
         let keyword_bytes: u64 = keyword_indexes.iter().flatten().map(KeywordIndex::get_byte_count).sum();
-        memory.resize(copy.as_ref().map_or(0, QuantizedCopy::get_byte_count) as u64 + keyword_bytes + entry_bytes);
-        let (batch, mut end_row) = (Arc::new(Batch { copy, segments: self.segments.clone(), _memory: memory }), 0);
-        let create_entry = |(tenant, keyword): (PlannedTenant, _)| {
-            let (rows, parts) = (end_row..end_row + tenant.row_count, Arc::<[Part]>::from(&*tenant.parts));
-            end_row = rows.end;
-            let list_lanes =
-                || batch.copy.as_ref().map_or(Ok(Default::default()), |it| it.list_row_lanes(rows.clone()));
-            let row_lanes = tenant.stores_masks().then(list_lanes).transpose()?;
-            let budget = &input.runtime.memory;
-            let masks = row_lanes.map(|lanes| Box::new(MaskStore::new(parts.clone(), lanes, budget.clone())));
-            let index = TenantIndex { row_count: tenant.row_count, keyword, batch: batch.clone(), rows, parts, masks };
-            Ok((tenant.hash, Arc::new(index)))
-        };
-        tenants.into_iter().zip(keyword_indexes).map(create_entry).collect()
+        memory.resize(vector_bytes as u64 + keyword_bytes + entry_bytes);
+        let batch = Arc::new(Batch { segments: self.segments.clone(), _memory: memory });
+        let create_entry =
+            |((tenant, keyword), vectors): ((PlannedTenant, Option<KeywordIndex>), Option<TenantVectors>)| {
+                let parts = Arc::<[Part]>::from(&*tenant.parts);
+                let get_ranks = || keyword.as_ref().map(KeywordIndex::get_row_ranks).unwrap_or_default();
+                let masks = tenant.stores_masks().then(|| {
+                    Box::new(MaskStore::new(parts.clone(), vectors.clone(), get_ranks(), input.runtime.memory.clone()))
+                });
+                let index =
+                    TenantIndex { row_count: tenant.row_count, keyword, vectors, batch: batch.clone(), parts, masks };
+                Ok((tenant.hash, Arc::new(index)))
+            };
+        tenants.into_iter().zip(keyword_indexes).zip(vectors).map(create_entry).collect()
     }
 }
 
-fn build_vectors(input: &BuildInput<'_>, tenants: &[PlannedTenant]) -> crate::Result<Option<QuantizedCopy>> {
-    if QuantizedCopy::estimate_row_bytes(input.space).is_none() {
-        return Ok(None);
+/// Cancels the keyword indexes that do not fit beside the vectors of all `tenants`, which are sorted by size. Vectors
+/// save more time per byte, and so do the keywords of larger tenants.
+fn fit_keyword_indexes(tenants: &mut [PlannedTenant], space: VectorSpace, budget: &MemoryBudget) {
+    let vector_bytes: u64 = tenants.iter().map(|tenant| tenant.estimate_bytes(space) - tenant.keyword_bytes).sum();
+    let mut free_bytes = budget.get_share_bytes(MemoryUse::TenantIndexes).saturating_sub(vector_bytes);
+    for tenant in tenants.iter_mut().rev() {
+        let fits =
+            tenant.keyword_bytes <= free_bytes && tenant.estimate_bytes(space) <= compute_max_batch_bytes(budget);
+        if !fits || tenant.row_count < MIN_KEYWORD_ROWS {
+            tenant.keyword_bytes = 0;
+        }
+        free_bytes -= tenant.keyword_bytes;
     }
-    let mut writer = QuantizedCopyWriter::new(input.space, tenants.iter().map(|it| it.row_count as usize).sum());
+}
+
+/// Returns the vectors of each of `tenants`, and the memory that they occupy.
+fn build_vectors(
+    input: &BuildInput<'_>,
+    tenants: &[PlannedTenant],
+) -> crate::Result<(Vec<Option<TenantVectors>>, usize)> {
+    let mut writer = TenantVectorsWriter::new(input.space, tenants.iter().map(|it| it.row_count as usize).sum());
     for PlannedTenant { row_count, parts, .. } in tenants {
-        writer.push_tenant_with(*row_count as usize, |offset| {
+        writer.push_tenant(*row_count, |offset| {
             if offset.is_multiple_of(ROWS_PER_PAUSE) {
                 input.runtime.tasks.pause_for_searches();
             }
-            let (index, row) = find_part(parts, offset as u32);
+            let (index, row) = find_part(parts, offset);
             let part = &parts[index];
             let Some(segment) = input.get_segment(part).filter(|_| row < part.first_row + part.row_count) else {
                 return Ok(None);
@@ -179,5 +211,5 @@ fn build_vectors(input: &BuildInput<'_>, tenants: &[PlannedTenant]) -> crate::Re
             Ok::<_, IndexError>(segment.read_vector(row)?)
         })?;
     }
-    Ok(Some(writer.finish()?))
+    Ok(writer.finish())
 }

@@ -16,6 +16,7 @@ mod row_mask;
 mod scanned_blocks;
 mod selection;
 mod source;
+mod tenant_stage;
 mod unscanned_sample;
 
 use std::ops::Range;
@@ -26,19 +27,21 @@ use code_stage::CodeStage;
 use exact_stage::ExactStage;
 use list_stage::ListStage;
 use listed_range::MatchingRows;
-use query::QueryForms;
+use query::{CODE_MARGIN, QueryForms};
 use raftsearch_blockfile::{Corruption, prefetch};
 use raftsearch_model::Metric;
 use raftsearch_runtime::should_stop;
+pub use reranking::{DocumentRanking, Estimates, RowEstimate};
 use row_mask::{RowMask, iterate_set_bits, visit_set_bits};
 pub use source::SourceCorruption;
 use source::{Source, Storage};
+use tenant_stage::{RankingShare, TenantStage};
 
-use crate::copy::QuantizedCopy;
-use crate::kernels::{BLOCK_ROWS, LINE_BYTES};
+use crate::kernels::{BLOCK_ROWS, LINE_BYTES, SIGN_BLOCK_ROWS};
 use crate::memtable::MemtableVectors;
 use crate::segment::{GROUP_ROWS, PartitionKind, SegmentVectors};
 use crate::space::VectorSpace;
+use crate::tenant::TenantVectors;
 
 /// The most bytes of rows that are prefetched before they are scored. They must stay in the L1 cache.
 const BATCH_BYTES: usize = 16 << 10;
@@ -56,7 +59,7 @@ pub type RowFilter<'a> = &'a dyn Fn(u32, u32) -> bool;
 /// Returns one bit for the [`RowFilter`] of each of at most 64 rows. Further bits are arbitrary.
 pub type BatchFilter<'a> = &'a dyn Fn(&[(u32, u32)]) -> u64;
 
-/// Returns [`SegmentVectors::read_stored_vector`] of the row that a row of a [`QuantizedCopy`] was built from.
+/// Returns [`SegmentVectors::read_stored_vector`] of the row that a row of [`TenantVectors`] was built from.
 pub type VectorReader<'a> = &'a dyn Fn(u32) -> Result<&'a [u8], Corruption>;
 
 /// A row and its exact score.
@@ -91,7 +94,10 @@ pub struct SearchCounters {
 pub struct VectorSearch<'a> {
     space: VectorSpace,
     limit: usize,
+    /// Whether it is a pass of a [`DocumentRanking`].
+    uses_estimates: bool,
     sources: Vec<Source<'a>>,
+    tenant_stage: Option<TenantStage<'a>>,
     list_stage: ListStage<'a>,
     code_stage: CodeStage<'a>,
     /// `None` if every row is scored exactly.
@@ -115,7 +121,9 @@ impl<'a> VectorSearch<'a> {
                 Self {
                     space,
                     limit,
+                    uses_estimates: false,
                     sources: Vec::with_capacity(64),
+                    tenant_stage: None,
                     list_stage: ListStage::new(space, limit),
                     code_stage: CodeStage::new(space, limit),
                     byte_stage: forms.map(|forms| ByteStage::new(&space, forms, limit)),
@@ -123,6 +131,21 @@ impl<'a> VectorSearch<'a> {
                 }
             },
         )
+    }
+
+    /// Starts a search that keeps the `pool_length` best estimates, for a ranking of `window` rows.
+    fn create_for_estimates(
+        space: VectorSpace,
+        query: &'a [f32],
+        pool_length: usize,
+        window: usize,
+        share: f32,
+    ) -> Self {
+        let mut search = Self::new(space, query, pool_length, false);
+        search.set_window(window, share);
+        search.list_stage.window = window.min(u32::MAX as usize);
+        (search.uses_estimates, search.list_stage.uses_estimates) = (true, true);
+        search
     }
 
     /// Declares that the hits are merged with those of other searches into a ranking of `window` rows, which is at
@@ -166,16 +189,7 @@ impl<'a> VectorSearch<'a> {
         rows: Range<u32>,
         mask: Option<&'a [u64]>,
     ) -> Result<(), SourceCorruption> {
-        self.add_masked_rows(source, segment, RowMask { first_row: rows.start, words: mask, lanes: &[] }, rows)
-    }
-
-    fn add_masked_rows(
-        &mut self,
-        source: u32,
-        segment: &'a SegmentVectors,
-        mask: RowMask<'a>,
-        rows: Range<u32>,
-    ) -> Result<(), SourceCorruption> {
+        let mask = RowMask { first_row: rows.start, words: mask };
         if rows.is_empty() || self.limit == 0 {
             return Ok(());
         }
@@ -186,10 +200,12 @@ impl<'a> VectorSearch<'a> {
             || {
                 let mut start = rows.start;
                 while start < rows.end {
-                    let (kind, partition_end) = segment
-                        .find_scanned_partition(start, source.avoids_byte_rows && !self.list_stage.prefers_lists);
+                    let (mut kind, partition_end) = segment.find_partition(start);
                     let range = start..rows.end.min(partition_end);
                     start = range.end;
+                    if self.uses_estimates && segment.is_scored_exactly(kind, &range) {
+                        kind = PartitionKind::Exact;
+                    }
                     if kind == PartitionKind::Lists {
                         self.add_listed_range(source, segment, range, partition_end, mask)?;
                     } else {
@@ -202,21 +218,31 @@ impl<'a> VectorSearch<'a> {
         )
     }
 
-    /// Like [`Self::add_segment`]. `read_vector` is called only for rows in `mask`. `lanes` is empty, or a
-    /// lane mask of a superset of them, which saves time and changes no result. See [`crate::RowLanes`].
-    pub fn add_copy(
+    /// Adds the rows of `vectors` that are in `mask`, and whose hits get the tag `source`. A search has at most one such
+    /// source. `read_vector` is called only for rows in `mask`. `lane_mask` is empty, or the
+    /// [lane mask](TenantVectors::count_lane_words) of a superset of them, which saves time and changes no result.
+    ///
+    /// # Panics
+    /// If `mask` has fewer bits than `vectors` has rows.
+    pub fn add_tenant_vectors(
         &mut self,
         source: u32,
-        copy: &'a QuantizedCopy,
-        rows: Range<u32>,
+        vectors: &'a TenantVectors,
         mask: Option<&'a [u64]>,
-        lanes: &'a [u32],
+        lane_mask: &'a [u32],
         read_vector: VectorReader<'a>,
     ) -> Result<(), SourceCorruption> {
-        if !rows.is_empty() {
-            self.exact_stage.vector_readers.push((self.sources.len() as u32, read_vector));
+        if self.limit == 0 {
+            return Ok(());
         }
-        self.add_masked_rows(source, &copy.rows, RowMask { first_row: rows.start, words: mask, lanes }, rows)
+        let source = self.push_source(source, Storage::Tenant(read_vector));
+        let mask = RowMask { first_row: 0, words: mask };
+        if self.byte_stage.is_none() {
+            let rows = 0..vectors.get_arrays().row_lanes.len() as u32;
+            return mask.visit_rows(&rows, |row| self.exact_stage.push_row(&source, row));
+        }
+        self.tenant_stage = Some(TenantStage { source, vectors, mask, lane_mask });
+        Ok(())
     }
 
     /// Adds each row of `memtable` whose bit is set in `mask`. Its hits get the tag `source`.
@@ -242,7 +268,7 @@ impl<'a> VectorSearch<'a> {
                 first_word = mask.iter().rposition(|&word| word != 0).unwrap_or(0);
                 let kind =
                     if self.space.metric == Metric::Cosine { PartitionKind::Unit } else { PartitionKind::Uncentered };
-                let (rows, mask) = (0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask), lanes: &[] });
+                let (rows, mask) = (0..first_word as u32 * 64, RowMask { first_row: 0, words: Some(mask) });
                 self.space.instruction_set.vectorize(
                     #[inline(always)]
                     || self.add_range(source, rows, kind, 0, mask),
@@ -270,6 +296,30 @@ impl<'a> VectorSearch<'a> {
         self.finish_with_counters().map(|(hits, _)| hits)
     }
 
+    /// Ends a pass of a [`DocumentRanking`].
+    pub fn finish_with_estimates(mut self) -> Result<Estimates, SourceCorruption> {
+        let mut estimates = Estimates { rows: Vec::new(), threshold: f64::NEG_INFINITY };
+        if let Some(byte_stage) = &mut self.byte_stage {
+            self.exact_stage.score_rows(&self.list_stage.take_scattered_rows(), |&row| row)?;
+            self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
+            self.code_stage.scan_runs(byte_stage)?;
+            let (survivors, lower_bounds) = byte_stage.finish();
+            estimates.rows.extend(survivors.iter().zip(lower_bounds).map(|(&(upper_bound, it), &estimate)| {
+                let [score, max_score] = [estimate, upper_bound].map(|it| convert_bound(self.space.metric, it));
+                let deviation = (max_score - score) / f64::from(CODE_MARGIN);
+                RowEstimate { source: it.source, row: it.row, score, deviation }
+            }));
+            estimates.threshold = convert_bound(self.space.metric, byte_stage.get_threshold());
+        }
+        let hits = self.exact_stage.take_hits()?;
+        if let Some(last) = hits.get(self.limit - 1) {
+            estimates.threshold = estimates.threshold.max(last.score);
+        }
+        let convert_hit = |VectorHit { source, row, score }| RowEstimate { source, row, score, deviation: 0.0 };
+        estimates.rows.extend(hits.into_iter().map(convert_hit));
+        Ok(estimates)
+    }
+
     /// Like [`Self::finish`], and also returns the work that the search took.
     pub fn finish_with_counters(mut self) -> Result<(Vec<VectorHit>, SearchCounters), SourceCorruption> {
         if self.sources.is_empty() {
@@ -281,17 +331,24 @@ impl<'a> VectorSearch<'a> {
                 || self.add_range(source, rows, kind, form_index, mask),
             )?;
         }
-        let mut one_bit_code_count = 0;
+        let (mut one_bit_code_count, mut tenant_block_count) = (0, 0);
         if let Some(byte_stage) = &mut self.byte_stage {
+            if let Some(stage) = &self.tenant_stage {
+                let ListStage { window, window_share: share, .. } = self.list_stage;
+                tenant_block_count =
+                    stage.run(self.space, RankingShare { limit: self.limit, window, share }, byte_stage);
+            }
             self.list_stage.scan_lists(self.code_stage.row_count, byte_stage)?;
             one_bit_code_count = self.code_stage.scan_runs(byte_stage)?;
-            reranking::rerank_survivors(byte_stage, &mut self.exact_stage, &self.sources, self.limit)?;
+            let sources = &self.sources;
+            self.exact_stage
+                .score_rows(byte_stage.finish().0, |(_, it)| (sources[it.source_index as usize], it.row))?;
         }
         let hits = self.exact_stage.take_hits()?;
         let counters = SearchCounters {
             code_count: self.code_stage.row_count,
             one_bit_code_count,
-            list_row_count: self.list_stage.row_count,
+            list_row_count: self.list_stage.row_count + tenant_block_count * SIGN_BLOCK_ROWS,
             byte_row_count: self.byte_stage.map_or(0, |stage| stage.row_count),
             vector_count: self.exact_stage.row_count,
         };
@@ -300,7 +357,7 @@ impl<'a> VectorSearch<'a> {
 
     #[inline(always)]
     fn push_source(&mut self, tag: u32, storage: Storage<'a>) -> Source<'a> {
-        let avoids_byte_rows = matches!(storage, Storage::Segment(segment) if segment.avoids_byte_rows());
+        let avoids_byte_rows = self.uses_estimates && matches!(storage, Storage::Segment(_));
         let source = Source { storage, tag, index: self.sources.len() as u32, avoids_byte_rows };
         self.sources.push(source);
         source
@@ -387,7 +444,9 @@ impl<'a> VectorSearch<'a> {
                 let norms = if kind.has_norms() { Some(source.read_norms(&blocks)?) } else { None };
                 let run = BlockRun { source, blocks, form_index, norms, masks_start, match_count };
                 // Reading one byte row costs about as much as scanning one block.
-                if kind.has_scannable_codes() && match_count > run.blocks.len() + RUN_COST_IN_ROWS {
+                if kind.has_scannable_codes()
+                    && (source.avoids_byte_rows || match_count > run.blocks.len() + RUN_COST_IN_ROWS)
+                {
                     self.code_stage.push_run(run);
                     return Ok(());
                 }
@@ -403,6 +462,15 @@ impl<'a> VectorSearch<'a> {
         }
         block_masks.truncate(masks_start);
         Ok(())
+    }
+}
+
+/// Returns the score that a bound of [`query`] stands for.
+fn convert_bound(metric: Metric, bound: f32) -> f64 {
+    match metric {
+        Metric::Cosine => f64::from(bound) + 1.0,
+        Metric::Dot => bound.into(),
+        Metric::L2 => 2.0 * f64::from(bound),
     }
 }
 

@@ -20,9 +20,6 @@ use crate::space::{VectorSpace, compute_dot_product, compute_squared_norm};
 /// with a probability of 2.3%, and a better row much less often.
 pub(super) const CODE_MARGIN: f32 = 2.0;
 
-/// The margin of a lower bound from a code. It is larger, because the best estimates tend to be those that are too high.
-pub(super) const CODE_LOWER_MARGIN: f32 = 3.0;
-
 /// The margin that the worse half of the best rows keeps: each is missed with a probability of at most 8%.
 const MIN_CODE_MARGIN: f32 = 1.4;
 
@@ -46,8 +43,8 @@ pub(super) struct ListForm {
 pub(super) struct Bounds {
     /// The upper bounds from a 1-bit and a 2-bit code.
     code_uppers: [ScoreFormula; 2],
-    /// The distance between the bounds from a 2-bit code, for a row of norm 1.
-    code_interval: f32,
+    /// The standard deviation of the error of a 2-bit code, for a row of norm 1.
+    pub code_deviation: f32,
     /// The bounds from a byte row.
     pub byte_upper: ScoreFormula,
     pub byte_lower: ScoreFormula,
@@ -56,14 +53,6 @@ pub(super) struct Bounds {
 }
 
 impl Bounds {
-    /// Returns the lower bound of a row whose 2-bit code has `upper_bound`. The byte row's bounds add the rounding errors.
-    #[inline(always)]
-    pub fn compute_code_lower(&self, upper_bound: f32, norm: f32) -> f32 {
-        upper_bound
-            - self.code_interval * norm
-            - (self.byte_upper.evaluate(0, norm) - self.byte_lower.evaluate(0, norm))
-    }
-
     pub fn get_code_upper(&self, width: CodeWidth) -> ScoreFormula {
         self.code_uppers[width as usize - 1]
     }
@@ -118,8 +107,7 @@ impl QueryForms {
     /// Returns the form and the vector s for lists whose rows have the form with `index`, which is 0 or the last.
     #[inline(always)]
     pub fn get_list_form(&self, index: u32) -> (ListForm, &[f32]) {
-        let mut constant = self.bounds[index as usize].byte_upper.constant;
-        let difference = if index == 0 { &self.rotated } else { &self.difference };
+        let (difference, mut constant) = self.get_difference(index);
         let uses_biases = uses_biases(self.metric, compute_squared_norm(difference) as f32);
         if self.metric == Metric::Cosine && !uses_biases {
             // For unit vectors, the function of the score also equals q·r + q·c - 1 = q·r - q·(q - c).
@@ -127,6 +115,12 @@ impl QueryForms {
         }
         let is_centered = uses_biases && index > 0;
         (ListForm { constant, uses_biases, is_centered }, if is_centered { difference } else { &self.rotated })
+    }
+
+    /// Returns the vector s and the constant of the form with `index`, which is 0 or the last.
+    #[inline(always)]
+    pub fn get_difference(&self, index: u32) -> (&[f32], f32) {
+        (if index == 0 { &self.rotated } else { &self.difference }, self.bounds[index as usize].byte_upper.constant)
     }
 
     /// Adds the form for the rotated `center` and returns its index.
@@ -190,8 +184,7 @@ impl QueryForms {
         let byte_margin = BYTE_MARGIN * byte_variance.sqrt() as f32;
         self.bounds.push(Bounds {
             code_uppers,
-            code_interval: (CODE_MARGIN + CODE_LOWER_MARGIN) * get_code_model(CodeWidth::TwoBits).error * norm
-                / root_length,
+            code_deviation: get_code_model(CodeWidth::TwoBits).error * norm / root_length,
             byte_upper: create_bound(step * row_step, 0.0, byte_margin, 1.0),
             byte_lower: create_bound(step * row_step, 0.0, byte_margin, -1.0),
             byte_bias: component_sum * i32::from(BYTE_BIAS),

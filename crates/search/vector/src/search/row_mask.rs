@@ -12,8 +12,6 @@ use crate::segment::GROUP_ROWS;
 pub(super) struct RowMask<'a> {
     pub first_row: u32,
     pub words: Option<&'a [u64]>,
-    /// A lane mask of a superset of the matching rows, or nothing. See [`crate::RowLanes`].
-    pub lanes: &'a [u32],
 }
 
 impl RowMask<'_> {
@@ -65,6 +63,13 @@ impl RowMask<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns how many of `rows` match. `rows` start at or after `first_row`.
+    #[inline(always)]
+    pub fn count_matches(&self, rows: &Range<u32>) -> usize {
+        let starts = (rows.start as usize..rows.end as usize).step_by(64);
+        starts.map(|start| self.read_clipped_word(start, rows).count_ones() as usize).sum()
     }
 
     /// Returns about how many of `rows` match, judged by a sample. `rows` start at or after `first_row`.
