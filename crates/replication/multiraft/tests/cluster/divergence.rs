@@ -60,7 +60,11 @@ fn a_paused_leader_forms_no_majority_with_a_rolled_back_voter() {
         };
         cluster.sleep(500).await;
         cluster.get_host(1).pause();
-        cluster.isolate(1);
+        // A partition would hold the frames, whose term would later depose the leader.
+        for node in [2, 3] {
+            let conditions = LinkConditions { loss_probability: 1.0, ..LinkConditions::default() };
+            network.set_link_conditions(cluster.get_host(node), cluster.get_host(1), conditions);
+        }
         let image = cluster.get_host(2).get_disk().create_image();
         cluster.write_through(&[2, 3], GROUP, 8).await;
         [2, 3].into_iter().for_each(|node| cluster.get_host(node).cut_power());

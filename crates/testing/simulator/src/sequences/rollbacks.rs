@@ -44,7 +44,11 @@ impl Workload<'_> {
         let network = cluster.simulation.get_network();
         let run_faults = async {
             leader.host.pause();
-            cluster.isolate_member(&leader);
+            // A partition would hold the frames, whose term would later depose the leader.
+            for host in cluster.list_hosts() {
+                let conditions = LinkConditions { loss_probability: 1.0, ..Default::default() };
+                network.set_link_conditions(&host, &leader.host, conditions);
+            }
             let image = rolled_back.host.get_disk().create_image();
             self.write_until_acknowledged(&witness, shard).await?;
             cluster.list_members().iter().filter(|it| it.id != leader.id).for_each(|member| member.host.cut_power());
