@@ -34,6 +34,9 @@ A replica stops reporting the copy once it has followed a leader that needed no 
 The distance is between 1/256 and 3/256 of the epoch's remaining indexes. That exceeds any lost log below 4 billion entries, and leaves room for hundreds of jumps.
 Two starts on one copy give a document the same version about once in 8 billion.
 
+**A wrong guess.** At first, a replica with committed entries at skipped indexes accepted the snapshot, since leaders append empty entries after a jump. The simulator's check `divergence` then failed in 3 of 520 seeds:
+those entries were lost writes. Now only a replica that has the jump itself may have entries there.
+
 **Cost.** One checkpoint and one more election for each shard, during which its writes wait. A move of a whole cluster pays that too, since it cannot be told from a rollback. It needs cluster version 6.
 
 **Tests.** `test_version_of_a_lost_write_matches_no_other_write` was an expected failure. `multiraft/tests/cluster/copies.rs` cuts the power during jumps, and half of the simulator's rollbacks of all disks now copy the files.

@@ -45,7 +45,7 @@ impl TermHistory {
         }
     }
 
-    /// Records that the log continues at `target` after `last_index`. Other replicas may have a few more entries before it.
+    /// Records that the log continues at `target` after `last_index`. The skipped indexes get term 0, which no entry has.
     pub fn record_jump(&mut self, last_index: LogIndex, target: Position) {
         self.record_entry(Position { index: last_index + 1, term: 0 });
         self.record_entry(target);
@@ -53,7 +53,7 @@ impl TermHistory {
 
     /// Returns the term of the entry at `index`, which must not be above the last recorded one.
     pub fn find_term(&self, index: LogIndex) -> Option<u64> {
-        self.0.iter().rev().find(|first| first.index <= index).map(|first| first.term).filter(|&term| term > 0)
+        self.0.iter().rev().find(|first| first.index <= index).map(|first| first.term)
     }
 }
 

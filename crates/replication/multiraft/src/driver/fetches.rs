@@ -254,7 +254,7 @@ impl Driver {
         let handle = self.groups.get(&id).map(|group| group.handle.clone());
         let continued_group = self.groups.get(&id).filter(|group| group.get_replica_id() == request.replica);
         Some(Fetch {
-            commit: continued_group.map(|group| group.get_commit_position()).unwrap_or_default(),
+            commit: continued_group.map(|group| group.get_retained_commit()).unwrap_or_default(),
             group: id,
             replica: request.replica,
             sources,

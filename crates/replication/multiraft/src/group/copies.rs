@@ -76,6 +76,13 @@ impl Group {
             CopyState { checked_process_count: context.peers.get_process_count(), ..CopyState::default() };
     }
 
+    /// Returns the last committed entry that every later checkpoint of this log has. A jump discards the entries after it.
+    pub fn get_retained_commit(&self) -> Position {
+        let (log, commit) = (self.raft.store(), self.get_commit_position());
+        let jump = log.list_configurations(0..=commit.index).into_iter().find(|(_, data)| decode_jump(data).is_some());
+        jump.and_then(|(index, _)| Some(Position { index, term: log.get_term(index)? })).unwrap_or(commit)
+    }
+
     /// Returns whether the log has a jump, after which a leader appends no command and no configuration.
     pub(super) fn has_jump(&self) -> bool {
         let is_jump =

@@ -64,7 +64,7 @@ impl Group {
         }
         self.write_changes(context);
         let keeps_log = self.raft.store().get_term(checkpoint.index) == Some(checkpoint.term);
-        if (!keeps_log && checkpoint.index <= commit_index) || checkpoint.contradicts(self.get_commit_position()) {
+        if (!keeps_log && checkpoint.index <= commit_index) || checkpoint.contradicts(self.get_retained_commit()) {
             self.halt(context, "a peer's checkpoint contradicts the committed log");
             return None;
         }

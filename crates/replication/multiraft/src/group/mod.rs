@@ -273,7 +273,7 @@ impl Group {
         context.tick - self.last_progress.1
     }
 
-    pub fn get_commit_position(&self) -> Position {
+    fn get_commit_position(&self) -> Position {
         let (index, term) = self.raft.raft_log.commit_info();
         Position { index, term }
     }

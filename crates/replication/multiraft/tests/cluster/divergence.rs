@@ -21,7 +21,7 @@ async fn assert_diverged_logs_halt(cluster: &Cluster, later_count: usize) {
     cluster.get_host(2).get_disk().restore_image(&image);
     [1, 2].into_iter().for_each(|node| cluster.start(node));
     cluster.write_many(GROUP, 1).await;
-    assert_eq!(get_election(1), lost_election);
+    assert!(get_election(1) == lost_election || cluster.get_last_committed_index(GROUP) > 1 << 32);
     cluster.write_many(GROUP, later_count - 1).await;
     cluster.sleep(2_000).await;
     cluster.start(3);
@@ -45,6 +45,21 @@ fn a_diverged_log_halts_although_the_other_branch_is_compacted() {
     run_group(Tuning::create_for_small_logs(), async |cluster| {
         cluster.raise_to_latest_version().await;
         assert_diverged_logs_halt(cluster, 1_000).await;
+    });
+}
+
+#[test]
+fn a_diverged_log_halts_although_the_other_branch_has_jumped() {
+    run_group(Tuning::default(), async |cluster| {
+        cluster.raise_to_latest_version().await;
+        // The rolled-back disk still has the record of this start on copied files.
+        cluster.get_host(2).kill();
+        let disk = cluster.get_host(2).get_disk();
+        disk.restore_files(&disk.create_image());
+        cluster.start(2);
+        cluster.wait_until_converged(GROUP, &[1, 2, 3]).await;
+        assert_diverged_logs_halt(cluster, 5).await;
+        assert!(cluster.get_last_committed_index(GROUP) > 1 << 32);
     });
 }
 
