@@ -34,6 +34,7 @@ use raftsearch_model::ShardId;
 use raftsearch_multiraft::{GroupId, MultiRaft, ReplicaHandle};
 use raftsearch_runtime::{HashMap, Instant, MemoryUse, Runtime};
 use raftsearch_shard::Stamper;
+use tokio::sync::Semaphore;
 
 pub use self::background::{remove_redundant_quarantines, run_maintenance};
 use self::batch::MeanRunTime;
@@ -66,6 +67,8 @@ pub struct Service {
     verdict_caches: Arc<VerdictCaches>,
     /// Limits the pages of exports that are read for peers.
     export_limiter: PageLimiter,
+    /// Limits the digests that are computed at once, so that builds keep half of their threads.
+    digest_permits: Arc<Semaphore>,
     deleted_parents: DeletedParents,
     reply_locks: ReplyLocks,
     stamper: Stamper,
@@ -128,6 +131,7 @@ impl Service {
             exports: ExportTable::default(),
             verdict_caches: Arc::new(VerdictCaches::new(&runtime)),
             export_limiter: PageLimiter::new(runtime.clone(), MemoryUse::Searches),
+            digest_permits: Arc::new(Semaphore::new(runtime.tasks.get_parallelism().div_ceil(2))),
             deleted_parents: DeletedParents::default(),
             reply_locks: ReplyLocks::default(),
             stamper: Stamper::new(&runtime),
@@ -169,6 +173,10 @@ impl Service {
             }
             Request::DeletedVersions { collection, shard, minimum_index, after } => {
                 Box::pin(self.list_deleted_versions(collection, shard, minimum_index, after, deadline)).await
+            }
+            Request::Page { collection, shard, minimum_index, query } => {
+                let read = move |reader: &raftsearch_shard::ShardReader| reader.read_page(&query);
+                Box::pin(self.read_replica(collection, shard, minimum_index, deadline, read)).await.map(Response::Page)
             }
             Request::TextScan(call) => Box::pin(self.scan_text(call, deadline)).await,
             Request::Describe { collection, with_digest } => {

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use raftsearch_context::CollectionEntry;
+use raftsearch_coordinator::StageRecorder;
 use raftsearch_coordinator::{CollectionRoutes, RequestKey, is_fenced};
 use raftsearch_model::{
     CollectionId, Consistency, Document, DocumentKey, Error, ErrorCode, Operation, Result, SearchRequest,
-    SearchResponse, Token, WriteOptions, WriteResult, parse_write_name,
+    SearchResponse, SearchStage, Token, WriteOptions, WriteResult, parse_write_name,
 };
 use raftsearch_shard::WriteOrigin;
 
+use super::roles::check_search_role;
 use super::splits::{has_unknown_shard, iter_expected_tokens};
 use super::{Access, Context, depends_on_collection};
 use crate::Node;
@@ -100,7 +102,11 @@ impl Node {
             };
             let (routes, origin) = context.select_write_routes(collection, &entry.routes, key)?;
             let key = key.map(|key| RequestKey { origin: origin.as_ref().unwrap_or(key.origin), ..key });
-            let outcomes = member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
+            let mut outcomes =
+                member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
+            if routes.has_standby() {
+                Box::pin(context.confirm_role_refusals(&routes, &mut outcomes)).await;
+            }
             if results.is_empty() {
                 results = outcomes;
             } else {
@@ -142,6 +148,7 @@ impl Node {
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
+            entry.routes.check_role(Some(&key.tenant))?;
             member.coordinator.get_document(&entry.routes, key, deadline).await
         };
         let read = context.run_on_collection(collection, |_| false, read);
@@ -163,6 +170,7 @@ impl Node {
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
+            entry.routes.check_role(Some(&key.tenant))?;
             member.coordinator.get_document_and_token(&entry.routes, key, deadline).await
         };
         let read = context.run_on_collection(collection, |_| false, read);
@@ -189,9 +197,13 @@ impl Node {
             let converted = entry.routes.settings.convert_search(request)?;
             let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;
+            check_search_role(&entry.routes, request)?;
             let weighted = entry.routes.settings.add_default_weights(request, member.catalog.get_cluster_version());
             let request = weighted.as_deref().unwrap_or(request);
-            let response = member.coordinator.search(&entry.routes, request, deadline).await?;
+            let result = member.coordinator.search(&entry.routes, request, deadline).await;
+            // A search that has failed may wait for newer metadata, and then repeat.
+            let response =
+                result.inspect_err(|_| StageRecorder::enter_stage(&member.runtime, SearchStage::Admission))?;
             Ok(SearchResponse {
                 unchecked_shards: entry.routes.get_translator().list_unchecked_shards(request),
                 ..response
