@@ -25,7 +25,7 @@ pub(crate) fn create_next_term(previous_term: u64, random_value: u64) -> u64 {
 
 /// Returns a term that no campaign after `term` reaches soon.
 pub(crate) fn skip_elections(term: u64) -> u64 {
-    (get_election_number(term) + SKIPPED_ELECTION_COUNT) << RANDOM_TERM_BITS | term % (1 << RANDOM_TERM_BITS)
+    term + (SKIPPED_ELECTION_COUNT << RANDOM_TERM_BITS)
 }
 
 /// The first known entry of each recent term of a committed log. It outlasts the compaction of those entries.
