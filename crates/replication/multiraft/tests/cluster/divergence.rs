@@ -97,7 +97,8 @@ fn a_paused_leader_forms_no_majority_with_a_rolled_back_voter() {
         }
         assert!(cluster.find_node(1).unwrap().is_node_alive(2));
         cluster.heal();
-        cluster.wait_until_placed(GROUP, &[1, 2, 3], &[]).await;
+        // Node 3 then exposes the rollback, and node 2 stops.
+        cluster.wait_until_converged(GROUP, &[1, 3]).await;
     });
 }
 
