@@ -53,6 +53,14 @@ that answers a probe. Without such a majority the leader steps down. Frames are 
 
 The tests are in `multiraft/tests/cluster/divergence.rs`. The simulator has the ending `check_diverged_logs` and the sequence `RollbackBesidePausedLeader`.
 
-SEEDS
+With one fix reverted, plain seeds from 520000 on failed as follows. A seed names the same run only on the commit of the fix.
+
+| Reverted | Failing seeds | Check |
+|---|---|---|
+| The random bits of terms | 520026, 520042 and 520080, of the first 87 | `divergence` |
+| The confirmation before a restarted voter is used | 520004 and 520037, of the first 40 | `WriteOrder` |
+| [The jump after a start on copies](numeric-if-version-after-rollback.md) | 520021, 520033 and 520035, of the first 43 | `rollback` |
+
+The tests of `divergence.rs` fail too if the term history or the early listening is reverted. The first version of the paused leader's test passed without its fix: a simulated partition holds frames, and those deposed the leader. It now loses them.
 
 `malformed_frames_are_dropped` now leaves out two bytes. With other random numbers, its input had formed a valid `Removed` message.
