@@ -331,3 +331,13 @@ def test_retry_goes_to_a_node_whose_probe_was_cancelled() -> None:
     probe.close()
     assert urls[-1] == "http://recovered"
     assert send_attempts(cluster, [httpx.ConnectError("scripted")])[0] == ["http://dead", "http://recovered"]
+
+
+def test_search_that_has_used_its_explicit_timeout_is_not_repeated() -> None:
+    unreachable = {"error": {"code": "shards_unreachable", "message": "scripted"}}
+    timed_out = {"error": unreachable["error"] | {"reason": "search_timeout"}}
+    collection, requests = open_collection([unreachable, timed_out, timed_out, {"count": 3}], 60)
+    with pytest.raises(ApiError) as failure:
+        collection.search("refund", timeout_ms=50)
+    assert (failure.value.reason, len(requests)) == ("search_timeout", 2)
+    assert collection.count("refund") == 3

@@ -261,6 +261,7 @@ export class Collection {
         Object.assign(body, { consistency: "linearizable", allow_partial: undefined });
       }
       const request = this.#createRequest("POST", route, body.timeout_ms ?? defaultTimeoutMs, body);
+      request.hasExplicitTimeout = typeof body.timeout_ms === "number";
       const response = await (isMutation ? this.#transport.sendMutation<T>(request) : this.#readDocuments<T>(request));
       if (route === "search" || route === "count") {
         this.#session?.removeSupersededTokens(sessionTokens, (response as SearchResponse).unchecked_shards ?? []);

@@ -32,6 +32,8 @@ export interface Request {
   path: string;
   /** How long the node may work on it. */
   timeoutMs: number;
+  /** If it is true, a search that has run for all of `timeoutMs` is not repeated. */
+  hasExplicitTimeout?: boolean;
   body?: string;
   parameters?: object;
   idempotencyKey?: string;
@@ -106,6 +108,7 @@ export class Transport {
     while (true) {
       const { reply, response } = await this.#sendOnce<T>(request, backoff);
       if (!(reply instanceof RaftsearchError)) return reply;
+      if (request.hasExplicitTimeout && reply instanceof ApiError && reply.reason === "search_timeout") throw reply;
       if (!(await backoff.waitForRetry(reply, response))) throw reply;
     }
   }

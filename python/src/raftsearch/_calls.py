@@ -668,10 +668,12 @@ class CollectionCalls:
         /,
         *,
         is_mutation: bool = False,
+        has_explicit_timeout: bool = False,
         **parameters: object,
     ) -> Call[Json]:
         send = self._cluster.send_mutation if is_mutation else self._cluster.send_idempotent
-        return send(Request(method, f"{self._path}/{route}", timeout_ms / 1000, body, parameters))
+        request = Request(method, f"{self._path}/{route}", timeout_ms / 1000, body, parameters)
+        return send(dataclasses.replace(request, has_explicit_timeout=has_explicit_timeout))
 
     def _query(self, route: str, body: Json, default_timeout_ms: int, is_mutation: bool = False) -> Call[Json]:
         """Send a selection with the session's tokens. If an alias has moved, forget those of its earlier collection."""
@@ -688,8 +690,9 @@ class CollectionCalls:
             if body.get("include_vector"):
                 overrides |= self._request_base64()
             content = encode_json(body | overrides, self._cluster.accepts_base64)
+            timeout_ms = body.get("timeout_ms", default_timeout_ms)
             return self._send(
-                "POST", route, body.get("timeout_ms", default_timeout_ms), content, is_mutation=is_mutation
+                "POST", route, timeout_ms, content, is_mutation=is_mutation, has_explicit_timeout="timeout_ms" in body
             )
 
         # The alias may move again after a resolution, so another follows as long as the last one changed the tokens.

@@ -58,6 +58,7 @@ class Request:
 
     `resource` is the kind of thing that a DELETE removes. A node refuses the request if its path names another kind.
     `pin` is a token that the collection must have issued.
+    If `has_explicit_timeout` is true, a search that has run for all of `timeout` is not repeated.
     """
 
     method: str
@@ -68,6 +69,7 @@ class Request:
     idempotency_key: str | None = None
     resource: str | None = None
     pin: str | None = None
+    has_explicit_timeout: bool = False
 
     def __post_init__(self) -> None:
         key = self.idempotency_key
@@ -166,6 +168,8 @@ class Cluster:
             reply, _ = yield from self._send_once(request, backoff)
             if not isinstance(reply, RaftsearchError):
                 return reply
+            if request.has_explicit_timeout and isinstance(reply, ApiError) and reply.reason == "search_timeout":
+                raise reply
             if (delay := backoff.compute_delay(reply)) is None:
                 raise reply
             yield delay

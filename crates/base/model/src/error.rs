@@ -89,6 +89,8 @@ pub enum ErrorReason {
     Generation,
     /// For `cursor_expired`: the collection may lack changes that the cursor has passed, or is another collection.
     LostHistory,
+    /// For `shards_unreachable`: a node was still searching when `timeout_ms` passed.
+    SearchTimeout,
     /// A reason of a later release. No node sends it.
     #[serde(other)]
     Unknown,

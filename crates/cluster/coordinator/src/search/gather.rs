@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use raftsearch_admission::{Cause, ExecutionError};
 use raftsearch_index::{Candidates, Query};
-use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, Routing, ShardId};
+use raftsearch_model::{Consistency, Error, ErrorCode, ErrorReason, NodeId, Position, Result, Routing, ShardId};
 use raftsearch_runtime::Instant;
 use smallvec::SmallVec;
 
@@ -279,6 +279,7 @@ impl Gathering<'_, '_> {
             && (self.was_interrupted || self.calls.sent.iter().any(is_searching))
         {
             error.message += "; a node was still searching, so raise `timeout_ms` or simplify the search";
+            error.reason = Some(ErrorReason::SearchTimeout);
         }
         error
     }

@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use raftsearch_admission::{ExecutionError, StepKind, StepRunner};
-use raftsearch_model::{Error, ErrorCode, Result, SearchRequest};
+use raftsearch_model::{Error, ErrorCode, ErrorReason, Result, SearchRequest};
 use raftsearch_runtime::{Instant, MemoryBudget, WorkingMemory};
 
 use crate::{CollectionRoutes, Coordinator};
@@ -77,7 +77,8 @@ pub(super) fn describe_execution_error(error: ExecutionError) -> Error {
         ExecutionError::Deadline => Error::new(
             ErrorCode::ShardsUnreachable,
             "the search was still running at its deadline; raise `timeout_ms` or simplify the search",
-        ),
+        )
+        .with_reason(ErrorReason::SearchTimeout),
         ExecutionError::MemoryLimit => Error::new(
             ErrorCode::TooLarge,
             "the search needs more than a quarter of a node's `--memory-limit`; use fewer words, hits or facets",

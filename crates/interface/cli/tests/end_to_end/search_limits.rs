@@ -64,7 +64,8 @@ fn costly_requests_stop_at_their_deadlines() {
     let collection = &cluster.create_collection(json!({"dimensions": 2, "shards": 2, "multi_tenant": true}))[0];
     let mut request_count = 0;
     let mut expect_interruption = |route, search: &Value| {
-        collection.post(route, set_timeout(search, 500)).expect_error(503, "shards_unreachable");
+        let error = collection.post(route, set_timeout(search, 500)).expect_error(503, "shards_unreachable");
+        assert!(route == "/delete_by_query" || error["reason"] == "search_timeout", "{route}: {error}");
         request_count += 1;
         wait_for_interruptions(&cluster, "deadline", request_count);
     };
