@@ -95,6 +95,7 @@ impl Tuning {
             index: IndexOptions {
                 max_memtable_rows: 6,
                 min_combined_shards: 3,
+                min_indexed_segment_rows: 12,
                 large_build_bytes: 24 << 10,
                 ..IndexOptions::default()
             },

@@ -9,7 +9,8 @@ use raftsearch_routing::ShardMap;
 use raftsearch_runtime::MemoryUse;
 
 use super::CombinedView;
-use super::maintenance::ShardViews;
+use super::base::Base;
+use super::maintenance::ShardTail;
 use crate::build::Builder;
 use crate::history::{KeyChange, Revision};
 use crate::segment::Segment;
@@ -23,8 +24,9 @@ pub(super) struct Follower {
     index: Index,
     pub builder: Builder,
     shard_map: Arc<ShardMap>,
-    /// By shard, the revision whose documents `index` has.
+    /// By shard, the revision whose documents `index` has, except for those of the base.
     revisions: Vec<Option<Revision>>,
+    bases: Arc<Vec<Base>>,
     /// The shards whose rows have been added, and those whose segments are being built.
     added_shard_count: usize,
     pending_shard_count: usize,
@@ -46,6 +48,7 @@ impl Follower {
             index: Index::create_empty(builder.clone(), &policy_settings, options),
             builder,
             revisions: vec![None; shard_map.get_id_limit()],
+            bases: Arc::new(vec![Base::default(); shard_map.get_id_limit()]),
             shard_map,
             added_shard_count: 0,
             pending_shard_count: 0,
@@ -55,19 +58,22 @@ impl Follower {
         }
     }
 
-    /// Returns the `views` whose shards the index lacks, and awaits their rows. It returns none while others are awaited.
-    pub fn request_new_shards(&mut self, mut views: ShardViews) -> ShardViews {
-        views.retain(|(shard, _)| self.pending_shard_count == 0 && self.revisions[*shard as usize].is_none());
-        self.pending_shard_count += views.len();
-        views
+    /// Returns the `tails` whose shards the index lacks, and awaits their rows. It returns none while others are awaited.
+    pub fn request_new_shards(&mut self, mut tails: Vec<ShardTail>) -> Vec<ShardTail> {
+        tails.retain(|tail| self.pending_shard_count == 0 && self.revisions[tail.shard as usize].is_none());
+        self.pending_shard_count += tails.len();
+        tails
     }
 
-    /// Adds `segment`, which has the live rows of `views` and their tokens. It is `None` if there are no such rows.
-    pub fn add_shards(&mut self, views: &[(ShardId, Arc<View>)], segment: Option<Segment>) -> Result<()> {
+    /// Adds `segment`, which has the live rows of `tails` and their tokens. It is `None` if there are no such rows.
+    pub fn add_shards(&mut self, tails: &[ShardTail], segment: Option<Segment>) -> Result<()> {
         segment.map_or(Ok(()), |segment| self.index.add_segment(segment))?;
-        views.iter().for_each(|(shard, view)| self.revisions[*shard as usize] = Some(view.revision));
-        self.added_shard_count += views.len();
-        self.pending_shard_count -= views.len();
+        for ShardTail { shard, view, base } in tails {
+            self.revisions[*shard as usize] = Some(view.revision);
+            Arc::make_mut(&mut self.bases)[*shard as usize] = base.clone();
+        }
+        self.added_shard_count += tails.len();
+        self.pending_shard_count -= tails.len();
         // Shards that arrive a few at a time do not each cause a merge of everything.
         if self.pending_shard_count == 0 && self.added_shard_count >= 2 * self.compacted_shard_count {
             self.compacted_shard_count = self.added_shard_count;
@@ -80,7 +86,8 @@ impl Follower {
     fn read_changes(&self, shard: ShardId, view: &View, max_change_count: u64) -> Option<Vec<KeyChange>> {
         let count_changes = |revision: Revision| view.revision.wrapping_sub(revision);
         let revision = self.revisions[shard as usize]
-            .filter(|&revision| (1..=max_change_count).contains(&count_changes(revision)))?;
+            .filter(|&revision| (1..=max_change_count).contains(&count_changes(revision)))
+            .filter(|_| self.bases[shard as usize].is_start_of(view))?;
         view.history.as_ref()?.read_changes(revision, view.revision)
     }
 
@@ -118,14 +125,16 @@ impl Follower {
         Ok(change_count)
     }
 
-    /// Returns the shards that can never be brought to the revisions of `views`, because they were reopened or have
-    /// changed more than their histories retain.
-    pub fn list_lost_shards(&self, views: &[(ShardId, Arc<View>)]) -> Vec<ShardId> {
-        let is_lost = |(shard, view): &&(ShardId, Arc<View>)| {
+    /// Returns the shards that can never be brought to the state of `tails`, because they were reopened, have changed
+    /// more than their histories retain, or have another base.
+    pub fn list_lost_shards(&self, tails: &[ShardTail]) -> Vec<ShardId> {
+        let is_lost = |ShardTail { shard, view, base }: &&ShardTail| {
             let is_retained = |revision| view.history.as_ref().is_some_and(|history| history.has_revision(revision));
-            self.revisions[*shard as usize].is_some_and(|revision| !is_retained(revision))
+            let own_base = &self.bases[*shard as usize];
+            let has_base = own_base.count_segments() == base.count_segments() && own_base.is_start_of(view);
+            self.revisions[*shard as usize].is_some_and(|revision| !is_retained(revision) || !has_base)
         };
-        views.iter().filter(is_lost).map(|(shard, _)| *shard).collect()
+        tails.iter().filter(is_lost).map(|tail| tail.shard).collect()
     }
 
     /// Deletes the rows of those of `shards` that the index has. [`Self::add_shards`] may add them again.
@@ -153,11 +162,13 @@ impl Follower {
             view,
             shard_map: self.shard_map.clone(),
             revisions: self.revisions.clone(),
+            bases: self.bases.clone(),
             shard_count: self.added_shard_count,
         }
     }
 
-    /// Copies what `change` may have changed from `view`, which may reflect later changes of the document as well.
+    /// Copies what `change` may have changed from `view`, which may reflect later changes of the document as well. A
+    /// patch of a row of the base finds no document in the index, and a put never adds such a row.
     fn copy_document(&mut self, view: &View, change: KeyChange) -> Result<()> {
         let key = DocumentKey::new(change.tenant, change.id);
         if change.is_patch {

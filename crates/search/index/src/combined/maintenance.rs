@@ -7,6 +7,7 @@ use raftsearch_model::ShardId;
 use raftsearch_runtime::{HashMap, MemoryUse, Pool};
 
 use super::CombinedIndex;
+use super::base::Base;
 use super::follower::Follower;
 use crate::View;
 use crate::build::Builder;
@@ -15,6 +16,11 @@ use crate::history::Revision;
 use crate::source::Snapshot;
 use crate::writer::MAX_SMALL_SHARD_ROWS;
 
+/// A node with fewer shards of a collection has about as many small sources as a combined index.
+const MIN_LOCAL_SHARDS: u32 = 8;
+/// The tail of a large shard may have its base's rows divided by the first, up to the second, beyond those of a small shard.
+const BASE_ROW_DIVISOR: u64 = 16;
+const MAX_EXTRA_TAIL_ROWS: u64 = 48 << 10;
 /// Following one change costs as much as searching this many shards directly.
 const SHARDS_PER_CHANGE: u64 = 10;
 /// The changes per maintenance interval that are followed even without searches.
@@ -29,7 +35,28 @@ const SHARDS_PER_SEGMENT: usize = 32;
 const CORES_PER_BUILD: usize = 4;
 
 /// The current view of each local shard.
-pub(super) type ShardViews = Vec<(ShardId, Arc<View>)>;
+type ShardViews = Vec<(ShardId, Arc<View>)>;
+
+/// The sources of a view that follow its base.
+#[derive(Clone)]
+pub(super) struct ShardTail {
+    pub shard: ShardId,
+    pub view: Arc<View>,
+    pub base: Base,
+}
+
+impl ShardTail {
+    fn get_snapshots(&self) -> &[Snapshot] {
+        &self.view.snapshots[self.base.count_segments()..]
+    }
+
+    /// With more rows, the cost per source is too small a part of a search to justify a copy.
+    fn compute_max_rows(&self) -> u64 {
+        let base_rows: u64 =
+            self.view.snapshots[..self.base.count_segments()].iter().map(Snapshot::count_live_rows).sum();
+        MAX_SMALL_SHARD_ROWS + MAX_EXTRA_TAIL_ROWS.min(base_rows / BASE_ROW_DIVISOR)
+    }
+}
 
 /// What one maintenance remembers for the next.
 #[derive(Default)]
@@ -99,7 +126,7 @@ impl CombinedIndex {
         let mut views = list_views();
         // A lagging replica of a shard that has been split still has the documents of its children.
         views.retain(|&(shard, _)| self.shard_map.has_shard(shard));
-        schedule.is_running = views.len() >= self.options.min_combined_shards.max(1) as usize;
+        schedule.is_running = views.len() >= self.options.min_combined_shards.clamp(1, MIN_LOCAL_SHARDS) as usize;
         if !schedule.is_running {
             return self.discard(&mut self.follower.lock());
         }
@@ -124,45 +151,47 @@ impl CombinedIndex {
         let saved_changes = self.search_count.swap(0, Ordering::Relaxed) * views.len() as u64 / SHARDS_PER_CHANGE;
         let pays_off = is_warmup || change_count.is_some_and(|count| count <= MIN_FOLLOWED_CHANGES + saved_changes);
 
-        let row_count: u64 = views.iter().map(|(_, view)| view.get_document_count()).sum();
-        // With larger shards, the cost per shard is too small a part of a search to justify a copy.
-        let max_row_count = views.len() as u64 * MAX_SMALL_SHARD_ROWS;
+        let create_tail =
+            |(shard, view): (_, Arc<View>)| ShardTail { shard, base: Base::new(&view, &self.tenant_indexes), view };
+        let tails: Vec<_> = views.into_iter().map(create_tail).collect();
+        let iterate_snapshots = || tails.iter().flat_map(ShardTail::get_snapshots);
+        let row_count: u64 = iterate_snapshots().map(Snapshot::count_live_rows).sum();
+        let max_row_count: u64 = tails.iter().map(ShardTail::compute_max_rows).sum();
         let spare_bytes = self.options.disk_budget.get_status().get_spare_bytes();
         // The merge of the first segments needs their space again.
         let fits = || {
-            let snapshots = views.iter().flat_map(|(_, view)| &view.snapshots);
             (1..=max_row_count).contains(&row_count)
-                && 2 * snapshots.map(Snapshot::get_byte_count).sum::<u64>() < spare_bytes
+                && 2 * iterate_snapshots().map(Snapshot::get_byte_count).sum::<u64>() < spare_bytes
         };
         if is_warmup && !fits() {
             self.schedule.lock().is_oversized = true;
         }
-        let lost_shards = self.follower.lock().as_ref().map(|follower| follower.list_lost_shards(&views));
+        let lost_shards = self.follower.lock().as_ref().map(|follower| follower.list_lost_shards(&tails));
         match lost_shards {
             Some(lost_shards) => {
-                let is_outdated = !pays_off && lost_shards.len() * LOST_SHARD_DIVISOR > views.len();
+                let is_outdated = !pays_off && lost_shards.len() * LOST_SHARD_DIVISOR > tails.len();
                 if is_outdated || row_count > 2 * max_row_count || spare_bytes == 0 {
                     return self.discard(&mut self.follower.lock());
                 }
                 let shards = [departed_shards, lost_shards].concat();
                 self.update_follower(&mut self.follower.lock(), |follower| follower.remove_shards(&shards));
-                self.follow_views(if pays_off { &views } else { &[] });
+                self.follow_views(if pays_off { &tails } else { &[] });
             }
             None if pays_off && may_build && fits() => {
                 self.schedule.lock().intervals_until_build = MIN_BUILD_INTERVALS;
-                self.create_follower(&views[0].1);
+                self.create_follower(&tails[0].view);
             }
             None => return,
         }
         if pays_off && fits() {
-            self.start_builds(views, saved_changes > 0 && !is_warmup);
+            self.start_builds(tails, saved_changes > 0 && !is_warmup);
         }
     }
 
     /// Also publishes the index's finished merges.
-    fn follow_views(&self, views: &[(ShardId, Arc<View>)]) {
+    fn follow_views(&self, tails: &[ShardTail]) {
         let Some(published) = self.published.load_full() else { return };
-        for (shard, view) in views {
+        for ShardTail { shard, view, .. } in tails {
             if published.revisions[*shard as usize] != Some(view.revision) {
                 let follow = |follower: &mut Follower| follower.follow_view(*shard, view).map(drop);
                 self.update_follower(&mut self.follower.lock(), follow);
@@ -203,27 +232,27 @@ impl CombinedIndex {
     }
 
     /// Starts to add the shards that the index lacks: all of them at first, and later those that the node receives.
-    fn start_builds(self: &Arc<Self>, views: ShardViews, is_searched: bool) {
+    fn start_builds(self: &Arc<Self>, tails: Vec<ShardTail>, is_searched: bool) {
         let mut slot = self.follower.lock();
         let Some(follower) = slot.as_mut() else { return };
-        let views = follower.request_new_shards(views);
+        let tails = follower.request_new_shards(tails);
         // Searches cost several times as much without most of the index, and may leave no idle time for its builds.
-        let is_urgent = is_searched && views.len() >= self.options.min_combined_shards as usize;
+        let is_urgent = is_searched && tails.len() >= self.options.min_combined_shards as usize;
         let pool = if is_urgent { Pool::Search } else { Pool::Background };
         let job_count = (follower.builder.directory.runtime.tasks.get_parallelism() / CORES_PER_BUILD).max(1);
-        for views in views.chunks(views.len().div_ceil(job_count).max(SHARDS_PER_SEGMENT)) {
+        for tails in tails.chunks(tails.len().div_ceil(job_count).max(SHARDS_PER_SEGMENT)) {
             let (builder, is_cancelled) = (follower.builder.clone(), follower.is_cancelled.clone());
-            SegmentJob { combined: Arc::downgrade(self), builder, is_cancelled, views: views.to_vec(), pool }.spawn();
+            SegmentJob { combined: Arc::downgrade(self), builder, is_cancelled, tails: tails.to_vec(), pool }.spawn();
         }
     }
 }
 
-/// Adds the rows of `views` to the follower that `is_cancelled` belongs to, one segment at a time.
+/// Adds the rows of `tails` to the follower that `is_cancelled` belongs to, one segment at a time.
 struct SegmentJob {
     combined: Weak<CombinedIndex>,
     builder: Builder,
     is_cancelled: Arc<AtomicBool>,
-    views: ShardViews,
+    tails: Vec<ShardTail>,
     pool: Pool,
 }
 
@@ -252,8 +281,8 @@ impl SegmentJob {
     }
 
     fn run(mut self) {
-        let views = self.views.split_off(self.views.len().saturating_sub(SHARDS_PER_SEGMENT));
-        let inputs: Vec<_> = views.iter().flat_map(|(_, view)| &view.snapshots).cloned().collect();
+        let tails = self.tails.split_off(self.tails.len().saturating_sub(SHARDS_PER_SEGMENT));
+        let inputs: Vec<_> = tails.iter().flat_map(ShardTail::get_snapshots).cloned().collect();
         let has_rows = inputs.iter().any(|input| input.count_live_rows() > 0);
         let built = if has_rows { self.build_segment(&inputs) } else { Ok(None) };
         let Some(combined) = self.combined.upgrade() else { return };
@@ -261,8 +290,8 @@ impl SegmentJob {
         if self.is_cancelled.load(Ordering::Relaxed) {
             return;
         }
-        combined.update_follower(&mut slot, |follower| follower.add_shards(&views, built?.map(|built| built.segment)));
-        if slot.is_some() && !self.views.is_empty() {
+        combined.update_follower(&mut slot, |follower| follower.add_shards(&tails, built?.map(|built| built.segment)));
+        if slot.is_some() && !self.tails.is_empty() {
             self.spawn();
         }
     }

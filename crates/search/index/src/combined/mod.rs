@@ -1,12 +1,15 @@
-//! One index over all of a node's replicas of a collection that has many small shards.
+//! One index over the small sources of all of a node's replicas of a collection that has many shards.
 //!
-//! A search pays for every memtable and segment that has a row of its tenant, and with hundreds of small shards that is
-//! nearly all of its cost. A combined index is an ordinary [`crate::Index`] with a copy of those shards' rows, without
-//! their text. It is derived state: never replicated or checkpointed, and discarded at any error.
+//! A search pays for every memtable and segment that has a row of its tenant, and for most tenants that is nearly all of
+//! its cost. A combined index is an ordinary [`crate::Index`] with a copy of the rows of those sources, without their
+//! text. That is all of a small shard, and what follows the [`Base`] of a large one, which the tenants' indexes have.
+//! It is derived state: never replicated or checkpointed, and discarded at any error.
 //!
-//! It answers for a shard only if it holds exactly the revision of the searched view. The rows of all other shards are
-//! masked, and their views are searched directly under the same threshold. The answer thus depends on the views alone.
+//! It answers for a shard only if it holds exactly the revision of the searched view, and that view has the base. The rows
+//! of all other shards are masked, and their views are searched directly under the same threshold. The answer thus
+//! depends on the views alone.
 
+mod base;
 mod follower;
 mod maintenance;
 mod search;
@@ -26,6 +29,7 @@ use crate::files::Directory;
 use crate::history::Revision;
 use crate::tenant_index::TenantIndexes;
 use crate::{IndexError, IndexOptions, View};
+use base::Base;
 use follower::Follower;
 use maintenance::Schedule;
 
@@ -33,14 +37,15 @@ use maintenance::Schedule;
 struct CombinedView {
     view: Arc<View>,
     shard_map: Arc<ShardMap>,
-    /// By shard, the revision whose documents `view` has.
+    /// By shard, the revision whose documents `view` has, except for those of the base.
     revisions: Vec<Option<Revision>>,
+    bases: Arc<Vec<Base>>,
     /// The shards of which `view` may have rows.
     shard_count: usize,
 }
 
-/// Speeds up the searches of a node that has many shards of one collection. It combines small shards completely, and
-/// keeps one index for each tenant of large ones. See journal/design/combined-index.md and journal/design/tenant-vectors.md.
+/// Speeds up the searches of a node that has many shards of one collection. It combines their small sources, and
+/// keeps one index for each tenant of their large segments. See journal/design/combined-index.md and journal/design/tenant-vectors.md.
 pub struct CombinedIndex {
     settings: CollectionSettings,
     shard_map: Arc<ShardMap>,

@@ -1,16 +1,19 @@
 //! Searches views through a combined index.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use raftsearch_blockfile::{Corruption, prefetch_lines};
 use raftsearch_model::ShardId;
 use raftsearch_runtime::{run_uninterrupted, should_stop};
+use smallvec::SmallVec;
 
 use super::shared_tenant::search_tenants;
 use super::{CombinedIndex, CombinedView};
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::search::{StatisticsJoin, needs_stored_text};
+use crate::tenant_index::TenantTable;
 use crate::{Candidates, Query, Result, RowAddress, SearchPlan, View};
 
 /// A search follows no further shard after this many changes, and no shard that has more than four times as many.
@@ -48,7 +51,7 @@ impl CombinedIndex {
         join: Option<StatisticsJoin<'_>>,
         is_admitted: &impl Fn(u64) -> bool,
     ) -> Result<Option<Candidates>> {
-        let mut has_failed = false;
+        let (mut has_failed, tenant_indexes) = (false, self.tenant_indexes.published.load());
         let lists_tenants = query.extension.as_ref().is_some_and(|extension| extension.tenants.is_some());
         if views.len() > 1
             && self.settings.shards >= self.options.min_combined_shards
@@ -58,14 +61,14 @@ impl CombinedIndex {
             self.search_count.fetch_add(1, Ordering::Relaxed);
             if let Some((combined, direct_indexes)) = self.catch_up(shards, views) {
                 self.search_counters[usize::from(!direct_indexes.is_empty())].increment(1);
-                match combined.search_views(shards, views, &direct_indexes, query, join, is_admitted) {
+                match combined.search_views((shards, views), &direct_indexes, &tenant_indexes, query, join, is_admitted)
+                {
                     Ok(candidates) => return Ok(candidates),
                     Err(error) if should_stop(0) => return Err(error),
                     Err(_) => has_failed = true,
                 }
             }
         }
-        let tenant_indexes = self.tenant_indexes.published.load();
         let mut plan = SearchPlan::new(views, query)?;
         plan.set_tenant_indexes(&tenant_indexes);
         let candidates = is_admitted(plan.get_row_count()).then(|| plan.execute_with(join)).transpose()?;
@@ -111,25 +114,41 @@ impl CombinedIndex {
 }
 
 impl CombinedView {
-    /// Returns the indexes of the `views` whose revisions this state does not hold.
+    /// Returns the indexes of the `views` whose revisions or bases this state does not hold.
     fn find_other_revisions(&self, shards: &[ShardId], views: &[&View]) -> Vec<usize> {
         (0..views.len())
-            .filter(|&index| self.revisions[shards[index] as usize] != Some(views[index].revision))
+            .filter(|&index| {
+                let (shard, view) = (shards[index] as usize, views[index]);
+                self.revisions[shard] != Some(view.revision) || !self.bases[shard].is_start_of(view)
+            })
             .collect()
     }
 
     fn search_views(
         &self,
-        shards: &[ShardId],
-        views: &[&View],
+        (shards, views): (&[ShardId], &[&View]),
         direct_indexes: &[usize],
+        tenant_indexes: &TenantTable,
         query: &Query,
         join: Option<StatisticsJoin<'_>>,
         is_admitted: &impl Fn(u64) -> bool,
     ) -> Result<Option<Candidates>> {
-        let direct_views = direct_indexes.iter().map(|&index| views[index]);
-        let searched_views: Vec<&View> = std::iter::once(&*self.view).chain(direct_views).collect();
-        let mut plan = SearchPlan::new(&searched_views, query)?;
+        // Each view that still has sources to search, and their number.
+        let mut searched_views = SmallVec::<[_; 32]>::from_slice(&[(&*self.view, self.view.snapshots.len())]);
+        let mut other_indexes = SmallVec::<[u32; 32]>::new();
+        let mut remaining_indexes = direct_indexes.iter().peekable();
+        for (index, (&shard, &view)) in shards.iter().zip(views).enumerate() {
+            let source_count = match remaining_indexes.next_if_eq(&&index) {
+                Some(_) => view.snapshots.len(),
+                None => self.bases[shard as usize].count_segments(),
+            };
+            if source_count > 0 {
+                other_indexes.push(index as u32);
+                searched_views.push((view, source_count));
+            }
+        }
+        let mut plan = SearchPlan::with_oldest_sources(&searched_views, query)?;
+        plan.set_tenant_indexes(tenant_indexes);
         if !is_admitted(plan.get_row_count()) {
             return Ok(None);
         }
@@ -142,12 +161,15 @@ impl CombinedView {
         }
         let mut candidates = plan.execute_with(join)?;
 
-        let mut view_indexes = vec![None; self.revisions.len()];
-        (0..).zip(shards).for_each(|(index, &shard)| view_indexes[shard as usize] = Some(index));
+        let view_indexes = LazyCell::new(|| {
+            let mut indexes = vec![None; self.revisions.len()];
+            (0..).zip(shards).for_each(|(index, &shard)| indexes[shard as usize] = Some(index));
+            indexes
+        });
         let (tenant, router) = (HashedTenant::new(&query.tenant), self.shard_map.select_tenant(&query.tenant));
         for hit in candidates.iterate_hits_mut() {
             if let Some(index) = hit.view.checked_sub(1) {
-                hit.view = direct_indexes[index as usize] as u32;
+                hit.view = other_indexes[index as usize];
                 continue;
             }
             let shard = router.find_shard(HashedKey::new(tenant, &hit.id).hash);

@@ -26,7 +26,7 @@ mod ties;
 
 use std::sync::LazyLock;
 
-use raftsearch_blockfile::ReadScope;
+use raftsearch_blockfile::{ReadScope, prefetch_lines};
 use raftsearch_columns::DocumentFilter;
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
@@ -75,9 +75,16 @@ pub struct SearchPlan<'a> {
 impl<'a> SearchPlan<'a> {
     /// Plans `query` over `views`, which are views of distinct shards of one collection.
     pub fn new(views: &[&'a View], query: &'a Query) -> Result<Self> {
+        views.iter().for_each(|&view| prefetch_lines(view, 2));
+        let views: SmallVec<[_; 32]> = views.iter().map(|&view| (view, view.snapshots.len())).collect();
+        Self::with_oldest_sources(&views, query)
+    }
+
+    /// Like [`Self::new`], for the given number of sources of each view.
+    pub(crate) fn with_oldest_sources(views: &[(&'a View, usize)], query: &'a Query) -> Result<Self> {
         let read_scope = ReadScope::enter();
         let scopes = Scopes::locate(views, &query.tenant)?;
-        let space = views.first().map(|view| view.space);
+        let space = views.first().map(|(view, _)| view.space);
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
             check_vector(&vector_query.vector, space.get_dimensions())?;
         }
@@ -89,7 +96,8 @@ impl<'a> SearchPlan<'a> {
             return Err(IndexError::InvalidArgument(message));
         }
         query.extension.as_ref().map_or(Ok(()), |extension| extended::check_text(query, extension))?;
-        let extended_views = if query.extension.is_some() { views.to_vec() } else { Vec::new() };
+        let extended_views =
+            if query.extension.is_some() { views.iter().map(|&(view, _)| view).collect() } else { Vec::new() };
         Ok(Self { query, space, extended_views, scopes, first_view_shards: None, tenant_index: None, read_scope })
     }
 

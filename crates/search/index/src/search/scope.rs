@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_blockfile::{Corruption, prefetch_lines};
+use raftsearch_blockfile::Corruption;
 use raftsearch_columns::{CompiledFilter, ParsedRow};
 use raftsearch_model::limits::MAX_SHARD_IDS;
 use raftsearch_model::{Filter, FormatVersion, ShardId};
@@ -118,6 +118,8 @@ pub(crate) struct Scopes<'a> {
     pub lengths: LengthSum,
     /// Whether the live masks lack rows that are not deleted, such as those of another language.
     pub has_hidden_rows: bool,
+    /// Whether that may be so in the parts of `tenant_index`, whose stored masks then do not apply.
+    has_hidden_indexed_rows: bool,
     pub tenant_index: Option<&'a TenantIndex>,
     words: Vec<u64>,
     stored_live_mask: Option<Arc<StoredMask>>,
@@ -126,11 +128,10 @@ pub(crate) struct Scopes<'a> {
 }
 
 impl<'a> Scopes<'a> {
-    /// Finds the sources of `views` that have rows of `tenant`.
-    pub fn locate(views: &[&'a View], tenant: &'a str) -> Result<Self, Corruption> {
+    /// Finds the sources that have rows of `tenant`, among the given number of the oldest of each of `views`.
+    pub fn locate(views: &[(&'a View, usize)], tenant: &'a str) -> Result<Self, Corruption> {
         let tenant = HashedTenant::new(tenant);
-        views.iter().for_each(|&view| prefetch_lines(view, 2));
-        let iterate_snapshots = || views.iter().flat_map(|view| &view.snapshots);
+        let iterate_snapshots = || views.iter().flat_map(|&(view, count)| &view.snapshots[..count]);
         let mut source_count = 0;
         for snapshot in iterate_snapshots() {
             source_count += 1;
@@ -144,8 +145,8 @@ impl<'a> Scopes<'a> {
         }
 
         let mut scopes = Vec::with_capacity(source_count);
-        for (view, view_index) in views.iter().zip(0..) {
-            for (snapshot, source) in view.snapshots.iter().zip(0..) {
+        for (&(view, count), view_index) in views.iter().zip(0..) {
+            for (snapshot, source) in view.snapshots[..count].iter().zip(0..) {
                 let (tenant_rows, rows) = match &snapshot.source {
                     Source::Segment(segment) => match segment.rows.find_tenant(tenant)? {
                         Some(partition) => (TenantRows::Segment(&segment.rows, partition), partition.get_tenant_rows()),
@@ -190,7 +191,7 @@ impl<'a> Scopes<'a> {
             scope_count += 1;
             true
         });
-        let analyzer = views.first().map(|view| view.analyzer);
+        let analyzer = views.first().map(|(view, _)| view.analyzer);
         Ok(Self {
             tenant,
             scopes,
@@ -198,6 +199,7 @@ impl<'a> Scopes<'a> {
             document_count: 0,
             lengths: LengthSum::default(),
             has_hidden_rows: false,
+            has_hidden_indexed_rows: false,
             tenant_index: None,
             words: Vec::new(),
             stored_live_mask: None,
@@ -344,7 +346,7 @@ impl<'a> Scopes<'a> {
     /// comes with the summed length of its rows. An interruption removes all scopes.
     pub fn retain_live_rows(&mut self, masks: Vec<(Vec<u64>, LengthSum)>) -> Result<(), Corruption> {
         (self.document_count, self.lengths) = Default::default();
-        self.has_hidden_rows = true;
+        (self.has_hidden_rows, self.has_hidden_indexed_rows) = (true, true);
         for (index, (mut mask, mut length)) in masks.into_iter().enumerate() {
             let scope = &self.scopes[index];
             let live_mask = self.get_mask(scope, scope.live_mask).unwrap_or_default();
@@ -371,7 +373,7 @@ impl<'a> Scopes<'a> {
     /// `filter` was compiled from `source`.
     #[inline(always)]
     pub fn apply_filter(&mut self, filter: CompiledFilter, source: (&Filter, FormatVersion)) -> Result<(), Corruption> {
-        if let Some((store, snapshots)) = self.get_mask_store().filter(|_| !self.has_hidden_rows)
+        if let Some((store, snapshots)) = self.get_mask_store().filter(|_| !self.has_hidden_indexed_rows)
             && let Ok(key) = postcard::to_slice(&source, &mut [0; MAX_FILTER_KEY_BYTES])
         {
             self.stored_filter_mask = store.load_filter_mask(&snapshots, &filter, key)?;

@@ -113,14 +113,15 @@ impl TenantIndexes {
     /// Returns the segments to index, or `None` if `views` need no index.
     fn list_segments<'a>(&self, views: &[&'a View]) -> Option<Vec<&'a Arc<Shared<Segment>>>> {
         let segments: Vec<_> = views.iter().flat_map(|view| self.iterate_large_segments(view)).collect();
-        // In the cache, the same memory holds the codes of four times as many rows.
-        let exceeds_memory = segments.first()?.rows.vectors.avoids_byte_rows();
-        (!exceeds_memory && !views[0].directory.runtime.memory.is_nearly_exhausted()).then_some(segments)
+        (!segments.is_empty() && !views[0].directory.runtime.memory.is_nearly_exhausted()).then_some(segments)
     }
 
-    fn iterate_large_segments<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Arc<Shared<Segment>>> {
+    /// Returns the segments of `view` that are worth indexing.
+    pub fn iterate_large_segments<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Arc<Shared<Segment>>> {
         let min_rows = (view.get_document_count() / SEGMENT_ROW_DIVISOR).max(self.min_segment_rows.into());
         view.snapshots.iter().filter_map(move |snapshot| match &snapshot.source {
+            // In the cache, the same memory holds the codes of four times as many rows.
+            Source::Segment(segment) if segment.rows.vectors.avoids_byte_rows() => None,
             Source::Segment(segment) if u64::from(snapshot.counts.rows) >= min_rows => Some(segment),
             _ => None,
         })

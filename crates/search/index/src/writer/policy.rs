@@ -64,7 +64,7 @@ pub struct IndexOptions {
     pub large_build_bytes: u64,
     /// The most bytes of postings that are merged into one file. The offset of a list has 31 bits.
     pub max_posting_bytes: u64,
-    /// A node with at least this many small shards of a collection keeps a [`crate::CombinedIndex`] of them.
+    /// The nodes of a collection with at least this many shards keep a [`crate::CombinedIndex`] of their small sources.
     pub min_combined_shards: u32,
     /// A [`crate::CombinedIndex`] keeps an index for each tenant of the segments with at least this many rows.
     pub min_indexed_segment_rows: u32,

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_index::{
-    Candidates, CombinedIndex, Extension, Index, IndexOptions, Query, RowAddress, SearchPlan, SortQuery, View,
+    Candidates, CombinedIndex, Extension, Index, IndexOptions, KeywordQuery, Query, RowAddress, SearchPlan, SortQuery,
+    View,
 };
 use raftsearch_model::{
     Change, CollectionSettings, Content, Direction, DocumentKey, LogIndex, Metadata, ShardId, SortField, Syntax, Text,
@@ -17,7 +18,7 @@ use raftsearch_runtime::MemoryBudget;
 use raftsearch_textquery::TextQuery;
 use rand::Rng;
 
-use crate::generator::Generator;
+use crate::generator::{Generator, TENANTS};
 use crate::model::{Entry, Model};
 use crate::replica::{Replica, apply_entry, create_settings};
 
@@ -46,7 +47,11 @@ impl Node {
     }
 
     fn with_settings(seed: u64, limit_bytes: u64, settings: CollectionSettings) -> Self {
-        let options = IndexOptions { max_memtable_rows: 16, min_combined_shards: 8, ..IndexOptions::default() };
+        Self::with_options(seed, limit_bytes, settings, IndexOptions::default())
+    }
+
+    fn with_options(seed: u64, limit_bytes: u64, settings: CollectionSettings, options: IndexOptions) -> Self {
+        let options = IndexOptions { max_memtable_rows: 16, min_combined_shards: 8, ..options };
         let settings = CollectionSettings { shards: SHARD_COUNT, ..settings };
         let mut node = Self {
             host: Replica::new(seed, &options),
@@ -160,6 +165,39 @@ fn searches_of_any_shards_and_revisions_match_the_model() {
             node.run_maintenance(usize::from(round % 7 == 0));
         }
         assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize, "the index was discarded");
+    }
+}
+
+#[test]
+fn searches_of_indexed_segments_and_their_tails_match_the_model() {
+    for seed in 20..23 {
+        let options = IndexOptions { min_indexed_segment_rows: 10, ..IndexOptions::default() };
+        let mut node = Node::with_options(seed, 32 << 30, create_settings(), options);
+        let (mut previous, mut source_counts) = (node.pin_shards(1.0), [0; 2]);
+        for round in 0..60 {
+            node.apply_writes([1, 5, 150][round % 3]);
+            // The rewrite replaces the base, but keeps the revision.
+            let (index, _) = &mut node.shards[round % SHARD_COUNT as usize];
+            node.log_index += 1;
+            [Entry::Compact, Entry::Purge].iter().for_each(|entry| _ = apply_entry(index, node.log_index, entry));
+            index.publish(node.log_index);
+            node.host.advance_time(Duration::from_millis(100));
+            let current = node.pin_shards([1.0, 1.0, 0.9, 0.4][round % 4]);
+            node.check_searches(&current);
+            node.check_searches(&std::mem::replace(&mut previous, current));
+            node.run_maintenance(if round % 7 == 0 { 4 } else { 0 });
+            if round % 7 == 0 {
+                assert_eq!(node.combined.count_shards(), SHARD_COUNT as usize, "a shard was not added again");
+                assert!(node.combined.get_tenant_index_status().0 > 0);
+                let (views, _) = node.pin_shards(1.0);
+                let (shards, views): (Vec<_>, Vec<&View>) = views.iter().map(|(shard, view)| (*shard, &**view)).unzip();
+                let keyword = Some(KeywordQuery { terms: vec!["w1".into()], limit: 1000, statistics: None });
+                let query = Query { tenant: TENANTS[0].into(), keyword, ..Query::default() };
+                let hits = node.combined.search_views(&shards, &views, &query, |_| true).unwrap().unwrap().keyword;
+                hits.iter().for_each(|hit| source_counts[usize::from(hit.candidate.row == RowAddress::UNKNOWN)] += 1);
+            }
+        }
+        assert!(!source_counts.contains(&0), "{source_counts:?} hits are from the bases and from the combined index");
     }
 }
 
