@@ -110,6 +110,37 @@ test("a session continues after a reindex and the move of its alias", async () =
   assert.ok(!(await client.listCollections()).includes(first.name));
 });
 
+test("demotes and promotes a tenant", async () => {
+  const session = await createSession({ multi_tenant: true });
+  const options = { tenant: "acme" };
+  await assert.rejects(client.setRole(session.name, { role: "standby" }, { tenant: undefined }), TypeError);
+  await client.setRole(session.name, { role: "standby", follower: "f1" }, options);
+  await assert.rejects(session.put("1", {}, options), { code: "not_primary" });
+  await client.reportProgress(session.name, { follower: "f1", state: "copying" });
+  assert.equal((await client.getRole(session.name, options)).progress.state, "copying");
+  assert.equal((await client.getRole(session.name)).role, "primary");
+  await client.setRole(session.name, { role: "primary" }, options);
+  await session.put("1", {}, options);
+});
+
+test("reads the changes of each shard, and the reason of an expiry", async () => {
+  const session = await createSession();
+  const shards = (await session.readShardChanges({ start: "now" })).map(({ cursor }) => ({ cursor }));
+  await session.put("1", { vector: [1, 2] });
+  const [change] = (await session.readShardChanges({ shards })).flatMap((page) => page.changes ?? []);
+  assert.deepEqual([change.id, [...change.vector]], ["1", [1, 2]]);
+  const { cursor } = await session.readChanges();
+  await assert.rejects((await createSession()).readChanges({ cursor }), { reason: "lost_history" });
+});
+
+test("imports and exports an API key", async () => {
+  const [id, grant] = ["0123456789abcdef", { actions: ["search"], tenants: ["moved"] }];
+  await client.importKeys({ keys: [{ id, secret_hash: "A".repeat(43), grant }] });
+  assert.deepEqual((await client.exportKeys({ tenant: "moved" })).omitted, [id]);
+  await client.importKeys({ confirm: [id] });
+  assert.deepEqual((await client.exportKeys({ tenant: "moved" })).keys[0].grant.tenants, ["moved"]);
+});
+
 test("reports wrong credentials", async () => {
   assert.equal((await client.getNodes()).length, 3);
   await assert.rejects(new Client(undefined, { apiKey: "wrong" }).listKeys(), { code: "unauthenticated" });
