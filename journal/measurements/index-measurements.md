@@ -65,7 +65,7 @@ A filter reads all of the tenant's rows: one bit per row and selected value in a
 | Single writes, a full node | 8.0–9.3 | 27–30 | |
 
 A document of a full node passes one more merge, so 13.3 times the data take 16 times the CPU: 520 s in all. With 512 small
-shards, the [combined index](../../docs/index.md#many-small-shards) takes another 16 µs per document after each start or load.
+shards, the [combined index](../../docs/index.md#many-shards) takes another 16 µs per document after each start or load.
 
 ## Space
 
