@@ -302,7 +302,7 @@ impl Benchmark {
     }
 
     fn create_combined_index(&self) -> CombinedIndex {
-        let shard_map = ShardMap::create_hashed(self.get_settings().shards).into();
+        let shard_map = ShardMap::create_hashed(self.arguments.shards).into();
         CombinedIndex::new(
             self.get_settings(),
             shard_map,
