@@ -62,6 +62,32 @@ with writes, in one run. That run had a p99 of 276 ms and refused 3% of the sear
 
 The index is not checkpointed, so a restarted node [leaves its searches to others](cold-start.md) until it is rebuilt.
 
+## The tails of large shards
+
+A node of the reference deployment has 17 large shards. The [tenant indexes](tenant-vectors.md) have their large segments, but after some minutes of writes, a search also visited a memtable
+and one or two small segments of each shard.
+
+| Option | Outcome |
+|---|---|
+| A tail for each tenant, with its own memtable and its own list of dead rows | Not built. It is a second follower beside this one, and 9,000 memtables |
+| **The combined index holds what follows a shard's *base***, which is its segments up to the last large one | Built. A small shard has no base, so one mechanism serves both |
+
+A put never lands in a base, and a patch of a base's row finds no document in the index, so the follower did not change. The index answers for a shard only if the searched view starts with the
+same segments. After a merge into the base, the shard's rows are deleted and added again.
+
+`node_benchmark` with 4M documents in 17 of 512 shards alternated the searches between two indexes in one process, on a busy Zen 5 machine. Both had tenant indexes. Cells are mean µs of
+CPU time per hybrid search, without → with the tails. The keyword score sums equalled those of a run without tails.
+
+| Writes | All | Tenants of 100 to 1,000 rows | 1,000 to 10,000 | 10,000 to 100,000 | More |
+|---|---|---|---|---|---|
+| 60,000 | 138 → 122 | 55 → 54 | 91 → 81 | 153 → 130 | 300 → 264 |
+| 120,000 | 152 → 130 | 61 → 58 | 99 → 85 | 164 → 136 | 332 → 284 |
+
+Following takes 12 µs per write, and its builds about 25. At that node's 24 writes per 1,000 searches, this is 1 µs per search.
+
+**I expected small tenants to gain most, and they gain least.** They are absent from most small sources, which costs one line each. Their time goes to the 17 parts in the large segments: the
+tenant's slot, the deletion bits, the filter's columns, and each hit's vector and id, all on different pages.
+
 ## Merges of the small shards
 
 In one cluster run on a busy machine, 18,000 searches/s were served without a failure and trials of 2 s met a p99 of 25 ms at
