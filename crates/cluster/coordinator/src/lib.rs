@@ -33,6 +33,7 @@ mod shard_changes;
 mod shared_rounds;
 mod shares;
 mod slots;
+mod stages;
 mod status;
 mod synonyms;
 mod timer;
@@ -57,6 +58,7 @@ pub use raftsearch_protocol::{self as protocol, ViewSet};
 pub use roles::RoleView;
 pub use routes::{CollectionRoutes, Placement};
 pub use slots::SlotMode;
+pub use stages::StageRecorder;
 pub use write::{RequestKey, is_lookup_outdated};
 
 use crate::protocol::{BatchCall, BatchEncoder, Reply, ReplyPart, Request, Response};
