@@ -205,6 +205,10 @@ pub(crate) struct SegmentFile {
 }
 
 impl SegmentFile {
+    pub fn get_runtime(&self) -> &Runtime {
+        &self.directory.runtime
+    }
+
     /// Opens a checkpoint's file.
     pub fn open(directory: &Arc<Directory>, name: String) -> Result<Self> {
         Self::new(directory.clone(), directory.open_raw_file(&name)?, name, None)

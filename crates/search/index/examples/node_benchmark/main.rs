@@ -59,6 +59,9 @@ struct Arguments {
     /// A directory with documents.jsonl and queries.jsonl, whose `text` replaces the generated text.
     #[arg(long)]
     text: Option<PathBuf>,
+    /// Divides each text into the fields `subject`, `body` and, in a third of the documents, `note`.
+    #[arg(long)]
+    fields: bool,
     #[arg(long, default_value = "standard")]
     analyzer: String,
     #[arg(long, default_value_t = Analyzer::CURRENT_VERSION)]
@@ -124,6 +127,10 @@ enum SearchKind {
     Prefix,
     Fuzzy,
     Weighted,
+    /// Hides the note of --fields.
+    Hidden,
+    /// Requires the first word in the subject of --fields.
+    Subject,
 }
 
 struct Shard {
@@ -477,11 +484,12 @@ fn main() -> anyhow::Result<()> {
     let kind = if arguments.single_tenant { CorpusKind::SingleTenant } else { CorpusKind::Helpdesk };
     let corpus =
         Corpus::new(CorpusSpec { dimensions: arguments.dimensions, ..CorpusSpec::new(kind, arguments.documents) });
-    let workload = Workload::new(
+    let mut workload = Workload::new(
         corpus,
         arguments.text.as_deref(),
         Analyzer::new(&arguments.analyzer, arguments.analyzer_version)?,
     )?;
+    workload.has_fields = arguments.fields;
     let mut benchmark = Benchmark {
         shard_map: ShardMap::create_hashed(arguments.shards),
         arguments,

@@ -20,6 +20,8 @@ pub struct Workload {
     /// The documents and the queries of the data set.
     real_text: Option<(Vec<String>, Vec<String>)>,
     analyzer: Analyzer,
+    /// Whether texts are divided into a subject, a body and a note.
+    pub has_fields: bool,
 }
 
 impl Workload {
@@ -28,7 +30,7 @@ impl Workload {
             anyhow::Ok((read_texts(&directory.join("documents.jsonl"))?, read_texts(&directory.join("queries.jsonl"))?))
         };
         let real_text = text_directory.map(read_data_set).transpose()?;
-        Ok(Self { corpus, real_text, analyzer })
+        Ok(Self { corpus, real_text, analyzer, has_fields: false })
     }
 
     /// With a data set, replaces the text by the start of one of its documents and the end of another.
@@ -42,6 +44,9 @@ impl Workload {
                 text.split_at(text[..middle].rfind(' ').unwrap_or(0))
             });
             content.text = Some(Text::Plain(format!("{} {}", start.0, end.1)));
+        }
+        if let Some(Text::Plain(text)) = content.text.as_ref().filter(|_| self.has_fields) {
+            content.text = Some(divide_text(text, seed.is_multiple_of(3)));
         }
         content
     }
@@ -88,13 +93,26 @@ impl Workload {
             SearchKind::Phrase => (options.syntax, text) = (Syntax::Simple, format!("\"{text}\"")),
             SearchKind::Prefix => options.prefix = true,
             SearchKind::Fuzzy => options.fuzziness = Fuzziness::Auto,
+            SearchKind::Hidden => {}
+            SearchKind::Subject => (options.syntax, text) = (Syntax::Simple, format!("subject:{text}")),
             SearchKind::Weighted => {
                 options.field_weights = Some([("subject".into(), 3.0), (PLAIN_TEXT_FIELD.into(), 1.0)].into());
             }
         }
         extension.text = TextQuery::parse(self.analyzer, &text, &options, &FieldWeights::default()).ok();
+        let hiding_text = extension.text.iter_mut().filter(|_| kind == SearchKind::Hidden);
+        hiding_text.for_each(|text| text.hide_fields(["note"].into_iter()));
         Some(extension)
     }
+}
+
+/// The subject is the first tenth of the words of `text`, and the note is the last third.
+fn divide_text(text: &str, has_note: bool) -> Text {
+    let words: Vec<_> = text.split(' ').collect();
+    let (subject, rest) = words.split_at(words.len().div_ceil(10));
+    let (body, note) = rest.split_at(if has_note { rest.len() * 2 / 3 } else { rest.len() });
+    let fields = [("subject", subject), ("body", body), ("note", note)].into_iter().filter(|field| !field.1.is_empty());
+    Text::Fields(fields.map(|(name, words)| (name.into(), words.join(" "))).collect())
 }
 
 fn read_texts(path: &Path) -> anyhow::Result<Vec<String>> {

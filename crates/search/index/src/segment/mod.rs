@@ -5,6 +5,7 @@
 
 pub(crate) mod compression;
 pub(crate) mod dictionary;
+pub(crate) mod field_table;
 pub(crate) mod format;
 mod id_order;
 mod length_cache;
@@ -34,6 +35,7 @@ use crate::length_sum::LengthSum;
 use crate::row_sizes::SectionSizes;
 use compression::SymbolTable;
 use dictionary::{Dictionary, KeyLayout, TermEntry};
+use field_table::FieldTables;
 use format::{Header, MAX_SEGMENT_ROWS, Partition, RowHeader, section};
 use id_order::IdOrders;
 use length_cache::LengthCache;
@@ -68,6 +70,7 @@ pub(crate) struct Segment {
     /// The hashes of a tenant's first row and a pattern whose field none of its rows has.
     pub absent_fields: parking_lot::Mutex<std::collections::BTreeSet<u128>>,
     pub visible_lengths: LengthCache,
+    field_tables: FieldTables,
     /// Below version 4, the [`Partition::empty_row_count`] of each partition.
     empty_row_counts: OnceLock<Result<Box<[u32]>, Corruption>>,
     version_order: OnceLock<Result<Box<[u32]>, Corruption>>,
@@ -126,6 +129,7 @@ impl Segment {
             language_lengths: Default::default(),
             absent_fields: Default::default(),
             visible_lengths: LengthCache::default(),
+            field_tables: FieldTables::default(),
             empty_row_counts: OnceLock::new(),
             version_order: OnceLock::new(),
             checksums: OnceLock::new(),

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use raftsearch_index::{Query, RankingOptions, SearchPlan, View};
-use raftsearch_model::{Metric, ShardId};
+use raftsearch_analyzer::Analyzer;
+use raftsearch_index::{Extension, Query, RankingOptions, SearchPlan, View};
+use raftsearch_model::{FieldWeights, Metric, ShardId, Syntax, TextOptions};
+use raftsearch_runtime::MemoryUse;
+use raftsearch_textquery::TextQuery;
 use rand::Rng;
 
 use crate::tenant_index::{Node, SHARD_COUNT};
@@ -61,4 +64,35 @@ fn keyword_searches_equal_those_of_the_segments_without_some_parts() {
             check_searches(&mut node, views, 30);
         }
     }
+}
+
+#[test]
+fn field_tables_change_no_result() {
+    let mut node = Node::create_with_text(8, Metric::Cosine, 0.0, 1 << 30, true);
+    node.apply_writes(500);
+    let (pinned_views, analyzer) = (node.pin_views(), Analyzer::new("standard", Analyzer::CURRENT_VERSION).unwrap());
+    let views: Vec<&View> = pinned_views.iter().map(|(_, view)| &**view).collect();
+    let draw_query = |index: usize| {
+        let mut query = Query { vector: None, ..node.generator.draw_query() };
+        let keyword = query.keyword.as_mut().unwrap();
+        let text = format!("{}{}", ["", "subject:"][index % 2], keyword.terms.join(" "));
+        let field_weights = Some([(["body", "subject", "text"][index % 3].into(), (index % 5) as f64)].into());
+        let options = TextOptions { syntax: Syntax::Simple, field_weights, ..TextOptions::default() };
+        let mut text = TextQuery::parse(analyzer, &text, &options, &FieldWeights::default()).unwrap();
+        text.hide_fields(index.is_multiple_of(7).then_some("body").into_iter());
+        (keyword.terms, keyword.statistics) =
+            (text.patterns.iter().map(|pattern| pattern.term.clone()).collect(), None);
+        Query { extension: Some(Box::new(Extension { text: Some(text), ..Extension::default() })), ..query }
+    };
+    let queries: Vec<_> = (0..90).map(draw_query).collect();
+    let run_searches =
+        || Vec::from_iter(queries.iter().map(|it| SearchPlan::new(&views, it).unwrap().execute().unwrap()));
+    let memory = &node.host.runtime.memory;
+    let all_memory = memory.charge(MemoryUse::TenantIndexes, memory.get_share_bytes(MemoryUse::TenantIndexes));
+    let expected = run_searches();
+    drop(all_memory);
+    assert_eq!(memory.get_used_bytes(MemoryUse::TenantIndexes), 0, "a table was built without memory");
+    assert!(expected.iter().filter(|candidates| !candidates.keyword.is_empty()).count() > 30);
+    assert!(run_searches() == expected && run_searches() == expected);
+    assert!(memory.get_used_bytes(MemoryUse::TenantIndexes) > 7000 * 12, "the first tenant has no complete tables");
 }

@@ -24,7 +24,7 @@ type Views = Vec<(ShardId, Arc<View>)>;
 
 /// The shards of one collection on one host.
 pub struct Node {
-    host: Replica,
+    pub host: Replica,
     shards: Vec<Index>,
     pub combined: Arc<CombinedIndex>,
     pub generator: Generator,

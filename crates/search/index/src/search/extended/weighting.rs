@@ -1,18 +1,18 @@
 //! Turns term frequencies into sums of field weights. Rows count from the start of their scope.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use raftsearch_blockfile::Corruption;
-use raftsearch_model::PLAIN_TEXT_FIELD;
 use raftsearch_runtime::should_stop;
 use raftsearch_textquery::TextQuery;
 
 use super::occurrences::{Frequencies, pack_position, unpack_position};
 use super::patterns::PatternReader;
-use crate::bitmap::{create_mask, iterate_bits};
+use crate::bitmap::{count_bits, create_mask, iterate_bits};
 use crate::search::bm25::EXACT_MATCH_FREQUENCY;
 use crate::search::bounds::WeightRange;
-use crate::search::scope::Scope;
+use crate::search::scope::{Scope, TenantRows};
+use crate::segment::field_table::{FieldNames, FieldRun, visit_field_runs};
 
 /// Returns bounds of what one matching occurrence adds to a frequency of `text`.
 pub(super) fn compute_weight_range(text: &TextQuery) -> WeightRange {
@@ -28,33 +28,33 @@ const PREFETCH_DISTANCE: usize = 8;
 pub(super) struct RowLayouts {
     /// The packed first position of each run of fields with one name, in ascending order, and the index of that name.
     runs: Vec<(u64, u32)>,
-    name_indexes: BTreeMap<String, u32>,
+    name_indexes: Arc<FieldNames>,
 }
 
 impl RowLayouts {
     pub fn read(scope: &Scope<'_>, mask: &[u64]) -> Result<Self, Corruption> {
-        let (snapshot, mut layouts) = (scope.snapshot, Self::default());
+        let (snapshot, mut layouts, row_count) = (scope.snapshot, Self::default(), count_bits(mask));
+        let pack_run = |row, run: FieldRun| (pack_position(row, run.first_position), run.name_index);
+        layouts.runs.reserve(2 * row_count as usize);
+        if let TenantRows::Segment(segment, partition) = scope.tenant_rows
+            && let Some(table) = segment.load_field_table(partition, row_count)?
+        {
+            for row in iterate_bits(mask).take_while(|&row| row < partition.row_count && !should_stop(10)) {
+                layouts.runs.extend(table.get_runs(row).iter().map(|&run| pack_run(row, run)));
+            }
+            return Ok(Self { name_indexes: table.names.clone(), ..layouts });
+        }
         let iterate_rows = |offset| iterate_bits(mask).skip(offset).map(|row| scope.rows.start + row);
         let (mut next_rows, mut later_rows) = (iterate_rows(PREFETCH_DISTANCE), iterate_rows(2 * PREFETCH_DISTANCE));
         for row in iterate_bits(mask).take_while(|_| !should_stop(1000)) {
             later_rows.next().into_iter().for_each(|row| snapshot.prefetch_id(row));
             next_rows.next().into_iter().for_each(|row| snapshot.prefetch_content(row));
             let layout = snapshot.read_layout(scope.rows.start + row)?;
-            let fields = layout.get_fields().unwrap_or_default();
-            if fields.first().is_none_or(|field| field.first_position > 0) {
-                layouts.push_run(pack_position(row, 0), PLAIN_TEXT_FIELD);
-            }
-            for run in fields.chunk_by(|left, right| left.name == right.name) {
-                layouts.push_run(pack_position(row, run[0].first_position), &run[0].name);
-            }
+            visit_field_runs(&layout, Arc::make_mut(&mut layouts.name_indexes), |run| {
+                layouts.runs.push(pack_run(row, run))
+            });
         }
         Ok(layouts)
-    }
-
-    fn push_run(&mut self, start: u64, name: &str) {
-        let name_count = self.name_indexes.len() as u32;
-        let index = self.name_indexes.get(name).copied();
-        self.runs.push((start, index.unwrap_or_else(|| *self.name_indexes.entry(name.into()).or_insert(name_count))));
     }
 
     /// Returns the weighted frequencies of `pattern` from its ascending `positions`, and removes those that are no matches.

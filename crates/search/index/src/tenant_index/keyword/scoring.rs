@@ -138,7 +138,11 @@ impl<K: Kernels> Ranker<'_, K> {
     #[inline(always)]
     fn score_rows(&mut self, ranks: &[u32]) {
         let (kernels, reader, term_count) = (self.kernels, self.reader, self.query.term_count);
-        ranks.iter().for_each(|&rank| prefetch(reader.rows.as_ptr().wrapping_add(rank as usize)));
+        for row in ranks.iter().map(|&rank| reader.rows.as_ptr().wrapping_add(rank as usize)) {
+            // A row may span two cache lines.
+            prefetch(row);
+            prefetch(row.wrapping_byte_add(size_of::<RankedRow>() - 1));
+        }
         let new_rows = self.read_frequencies(ranks);
         let frequencies = &self.buffers.scoring.frequencies[..term_count];
         let (mut scores, mut matches) = ([[0.0; LANE_COUNT]; BATCH_VECTORS], 0);
