@@ -85,6 +85,13 @@ pub(super) fn rank_documents(
     let term_count = lists.term_hashes.len();
     let idfs: SmallVec<[f32; 8]> = (0..term_count).map(|term| bm25.get_idf(term) as f32).collect();
     let max_factor = boosts.map_or(1.0, |boosts| boosts.max_factor);
+    // A term adds less than its IDF, so units that have only frequent terms rarely need the tables below.
+    let sum_idfs = |unit| lists.get_lists(unit).iter().map(|list| bm25.get_idf(list.term as usize)).sum::<f64>();
+    if let Some(last) = ranking.hits.get(limit - 1).filter(|_| boosts.is_none() && patterns.is_none())
+        && lists.iterate_units().all(|unit| sum_idfs(unit) < last.candidate.score)
+    {
+        return Ok(ranking);
+    }
     let mut ranker = Ranker {
         rows,
         lists,
