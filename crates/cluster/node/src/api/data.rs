@@ -31,6 +31,7 @@ impl Node {
         let (keys, restrict_document) = (&keys, &restrict_document);
         let read = |entry: Arc<CollectionEntry>| async move {
             keys.iter().try_for_each(|key| entry.routes.settings.check_key(key))?;
+            keys.iter().try_for_each(|key| entry.routes.check_role(Some(&key.tenant)))?;
             member.coordinator.get_documents(&entry.routes, keys, restrict_document, deadline).await
         };
         // Without `keys`, no shard confirms that the collection exists.
@@ -108,12 +109,7 @@ impl Node {
                 context.confirm_shard_map(&entry.routes).await?;
             }
             let page = member.coordinator.read_changes(&entry.routes, request, deadline).await?;
-            let (state, id) = (member.catalog.get_state(), entry.routes.id);
-            if !state.read_feeds.contains(&id) {
-                // The next page repeats a failed attempt.
-                let deadline = deadline.min(member.runtime.now() + super::OPTIONAL_SYNC_TIMEOUT);
-                member.propose_command(Command::RecordFeedReader(id), deadline).await.ok();
-            }
+            context.record_feed_reader(entry.routes.id).await;
             Ok(page)
         };
         let read = context.run_on_collection(collection, |_| false, read);
@@ -132,6 +128,7 @@ impl Node {
         let purge = |entry: Arc<CollectionEntry>| async move {
             let routes = &entry.routes;
             check_no_reindex(&member.catalog.get_state(), &routes.name)?;
+            context.record_purge(routes).await?;
             member.finish_drops(&routes.name, deadline).await?;
             // A node that joins meanwhile may receive old files, so it takes a further pass.
             loop {
@@ -155,6 +152,16 @@ impl Node {
             }
         };
         context.run_on_collection(collection, |_| false, purge).await
+    }
+}
+
+impl Context<'_> {
+    /// Makes purges wait for the readers of the feed of the generation `id`. The next page repeats a failed attempt.
+    pub(super) async fn record_feed_reader(&self, id: raftsearch_model::CollectionId) {
+        if !self.member.catalog.get_state().read_feeds.contains(&id) {
+            let deadline = self.deadline.min(self.member.runtime.now() + super::OPTIONAL_SYNC_TIMEOUT);
+            self.member.propose_command(Command::RecordFeedReader(id), deadline).await.ok();
+        }
     }
 }
 

@@ -4,6 +4,7 @@ mod checks;
 mod classes;
 mod latency;
 mod phase;
+mod profiles;
 mod table;
 
 use std::collections::BTreeMap;
