@@ -79,7 +79,16 @@ keywords only the memory that all vectors leave, largest tenant first. It takes 
 
 ## Fields
 
-A weight of 0, `hidden_fields` and `subject:word` do not use this index yet. They decode the positions of every posting, and find their fields. That reads each row's record.
+A weight of 0, `hidden_fields` and `subject:word` do not use this index yet. They decode the positions of every posting, and find their fields. That used to read each row's record. A segment now
+caches a table of its rows' fields, to which each search adds as many rows as it reads records. So a rare word never pays for the whole table.
+
+| 400,000 rows with `--fields`, mean ms of the first 200 searches | Records | Table | A plain search |
+|---|--:|--:|--:|
+| `note` hidden | 37.1 | 11.2 | 0.06 |
+| `subject:word` | 7.6 | 1.4 | |
+| A weight of 3, which reads only its best rows' fields. These searches built the table | 1.4 | 1.7 | |
+
+**That is far from the aim of twice a plain search,** because every posting is still decoded.
 
 The design for the fast path, which is **not built**:
 
