@@ -219,8 +219,8 @@ impl<'a, K: Kernels> Ranker<'a, K> {
     /// Looks up `ranks` in all lists.
     #[inline(always)]
     fn look_up_rows(&mut self, ranks: impl Iterator<Item = u32>) {
-        self.buffers.candidates[0].reserve(MAX_BATCH_LENGTH);
         for rank in ranks {
+            self.buffers.candidates[0].reserve(1);
             self.buffers.candidates[0].push(rank, 0.0);
             if !self.add_pending_candidates(1) {
                 return;

@@ -83,7 +83,7 @@ fn check_ranking(random: &mut StdRng, corpus: &Corpus, index: &KeywordIndex) {
     let terms = rand::seq::index::sample(random, TERM_COUNT, term_count).into_vec();
     let bm25 = Bm25::new(&corpus.draw_statistics(random, &terms));
     let limit = *[1, 2, 10, 27, 300, usize::MAX].choose(random).unwrap();
-    let density = *[1.0, 1.0, 0.9, 0.1, 0.002].choose(random).unwrap();
+    let density = *[1.0, 1.0, 0.9, 0.1, 0.01, 0.002].choose(random).unwrap();
     let offsets: Vec<_> = (0..row_count as u32).filter(|_| random.random_bool(density)).collect();
     let (mask, is_selected) = (create_mask(row_count, offsets.iter().copied()), |offset: u32| offset % 11 != 3);
     let mut ranked_mask = vec![0; if random.random() { index.get_row_ranks().word_count } else { 0 }];
@@ -128,6 +128,21 @@ fn rankings_equal_those_of_all_rows() {
         let mut random = StdRng::seed_from_u64(seed);
         let corpus = Corpus::generate(&mut random, row_count);
         let index = corpus.build_index();
-        (0..80).for_each(|_| check_ranking(&mut random, &corpus, &index));
+        for _ in 0..40 {
+            // A new thread has empty buffers, which its second ranking reuses.
+            let check_twice = || (0..2).for_each(|_| check_ranking(&mut random, &corpus, &index));
+            std::thread::scope(|scope| scope.spawn(check_twice).join().unwrap());
+        }
     }
+}
+
+#[test]
+fn first_ranking_of_a_thread_looks_up_many_selected_rows() {
+    let corpus = Corpus { lengths: vec![5; 200_000], frequencies: vec![vec![1; 200_000]] };
+    let (index, mask) = (corpus.build_index(), create_mask(200_000, (0..600).map(|index| index * 300)));
+    let (reader, bm25) =
+        (index.open_reader().unwrap(), Bm25::new(&corpus.draw_statistics(&mut StdRng::seed_from_u64(0), &[0])));
+    let selection = RowSelection { mask: Some(&mask), ranked_mask: &[], is_restricted: true, test_offsets: None };
+    let lists = reader.read_lists(&reader.find_references(&[get_term_hash(0)]));
+    assert_eq!(lists.rank_rows(InstructionSet::detect(), &bm25, selection, 1).iterate_rows().len(), 600);
 }
