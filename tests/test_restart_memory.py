@@ -113,7 +113,9 @@ def test_replicas_from_snapshots_open_within_the_memory_limit():
         cluster.start_node(3)
         wait_until(lambda: cluster.send(3, "GET", "/ready").status == 200 or cluster.get_exit_codes(), 180)
         cluster.wait_until_green(timeout=180)
-        assert cluster.read_memory_mib(3, "VmHWM") < 256
+        # The kernel can reclaim the pages of the executable, which are about 50 MiB in a debug build.
+        executable_mib = cluster.read_memory_mib(3, "RssFile") + cluster.read_memory_mib(3, "RssShmem")
+        assert cluster.read_memory_mib(3, "VmHWM") - executable_mib < 256
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
