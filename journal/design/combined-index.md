@@ -86,7 +86,8 @@ CPU time per hybrid search, without → with the tails. The keyword score sums e
 Following takes 12 µs per write, and its builds about 25. At that node's 24 writes per 1,000 searches, this is 1 µs per search.
 
 **I expected small tenants to gain most, and they gain least.** They are absent from most small sources, which costs one line each. Their time goes to the 17 parts in the large segments: the
-tenant's slot, the deletion bits, the filter's columns, and each hit's vector and id, all on different pages.
+tenant's slot, the deletion bits, the filter's columns, and each hit's vector and id, all on different pages. A tenant's index now keeps a copy of each slot, and a hit's id is prefetched with its vector. Alternated in
+one process, that saved 1 to 3 µs in each class, of 49 to 241.
 
 ## Merges of the small shards
 

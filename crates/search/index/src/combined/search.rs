@@ -69,8 +69,7 @@ impl CombinedIndex {
                 }
             }
         }
-        let mut plan = SearchPlan::new(views, query)?;
-        plan.set_tenant_indexes(&tenant_indexes);
+        let plan = SearchPlan::with_tenant_indexes(views, query, Some(&tenant_indexes))?;
         let candidates = is_admitted(plan.get_row_count()).then(|| plan.execute_with(join)).transpose()?;
         // Neither the query nor a shard has caused the failure.
         if has_failed && candidates.is_some() && !should_stop(0) {
@@ -147,8 +146,7 @@ impl CombinedView {
                 searched_views.push((view, source_count));
             }
         }
-        let mut plan = SearchPlan::with_oldest_sources(&searched_views, query)?;
-        plan.set_tenant_indexes(tenant_indexes);
+        let mut plan = SearchPlan::with_oldest_sources(&searched_views, query, Some(tenant_indexes))?;
         if !is_admitted(plan.get_row_count()) {
             return Ok(None);
         }

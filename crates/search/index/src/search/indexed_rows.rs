@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use smallvec::{SmallVec, smallvec};
 
 use super::candidate_rows::CandidateRows;
-use super::scope::{Scope, TenantRows};
+use super::scope::Scope;
 use crate::bitmap::insert_bits;
 use crate::tenant_index::{TenantIndex, find_part};
 
@@ -14,20 +14,6 @@ const MIN_COVERAGE_DIVISOR: usize = 2;
 
 /// A value for each part of a index that the search has a scope of.
 pub(super) type PartValues<T> = SmallVec<[Option<T>; 32]>;
-
-/// Sets [`Scope::part`] of those `scopes` that `tenant_index` has.
-pub(super) fn assign_parts(tenant_index: &TenantIndex, scopes: &mut [Scope<'_>]) {
-    let mut next_part = 0;
-    for scope in scopes {
-        // The parts normally have the order of the scopes.
-        let mut indexes = (next_part..tenant_index.parts.len()).chain(0..next_part);
-        if let TenantRows::Segment(segment, _) = scope.tenant_rows
-            && let Some(index) = indexes.find(|&index| tenant_index.parts[index].has_rows(segment, &scope.rows))
-        {
-            (scope.part, next_part) = (Some(index as u32), index + 1);
-        }
-    }
-}
 
 /// Returns `get_value` of the scope of each part of `tenant_index`.
 pub(super) fn map_parts<'s, 'a, T: Copy>(

@@ -44,7 +44,7 @@ pub use query::{
 pub use ties::find_tie_end;
 
 use crate::hashing::hash_term;
-use crate::tenant_index::{TenantIndex, TenantTable};
+use crate::tenant_index::TenantTable;
 use crate::writer::check_vector;
 use crate::{IndexError, Result, View};
 use extended::Matches;
@@ -69,7 +69,6 @@ pub struct SearchPlan<'a> {
     scopes: Scopes<'a>,
     /// See [`SearchPlan::restrict_first_view`].
     first_view_shards: Option<(&'a ShardMap, &'a [bool])>,
-    tenant_index: Option<&'a TenantIndex>,
     /// Pins what `scopes` has borrowed.
     read_scope: ReadScope,
 }
@@ -77,15 +76,28 @@ pub struct SearchPlan<'a> {
 impl<'a> SearchPlan<'a> {
     /// Plans `query` over `views`, which are views of distinct shards of one collection.
     pub fn new(views: &[&'a View], query: &'a Query) -> Result<Self> {
-        views.iter().for_each(|&view| prefetch_lines(view, 2));
-        let views: SmallVec<[_; 32]> = views.iter().map(|&view| (view, view.snapshots.len())).collect();
-        Self::with_oldest_sources(&views, query)
+        Self::with_tenant_indexes(views, query, None)
     }
 
-    /// Like [`Self::new`], for the given number of sources of each view.
-    pub(crate) fn with_oldest_sources(views: &[(&'a View, usize)], query: &'a Query) -> Result<Self> {
+    /// Like [`Self::new`], and lets the search use the tenant's index among `indexes`.
+    pub(crate) fn with_tenant_indexes(
+        views: &[&'a View],
+        query: &'a Query,
+        indexes: Option<&'a TenantTable>,
+    ) -> Result<Self> {
+        views.iter().for_each(|&view| prefetch_lines(view, 2));
+        let views: SmallVec<[_; 32]> = views.iter().map(|&view| (view, view.snapshots.len())).collect();
+        Self::with_oldest_sources(&views, query, indexes)
+    }
+
+    /// Like [`Self::with_tenant_indexes`], for the given number of sources of each view.
+    pub(crate) fn with_oldest_sources(
+        views: &[(&'a View, usize)],
+        query: &'a Query,
+        indexes: Option<&'a TenantTable>,
+    ) -> Result<Self> {
         let read_scope = ReadScope::enter();
-        let scopes = Scopes::locate(views, &query.tenant)?;
+        let scopes = Scopes::locate(views, &query.tenant, indexes)?;
         let space = views.first().map(|(view, _)| view.space);
         if let (Some(vector_query), Some(space)) = (&query.vector, space) {
             check_vector(&vector_query.vector, space.get_dimensions())?;
@@ -100,18 +112,12 @@ impl<'a> SearchPlan<'a> {
         query.extension.as_ref().map_or(Ok(()), |extension| extended::check_text(query, extension))?;
         let extended_views =
             if query.extension.is_some() { views.iter().map(|&(view, _)| view).collect() } else { Vec::new() };
-        Ok(Self { query, space, extended_views, scopes, first_view_shards: None, tenant_index: None, read_scope })
+        Ok(Self { query, space, extended_views, scopes, first_view_shards: None, read_scope })
     }
 
     /// Leaves out the documents of the first view whose shards are false in `shards`, which has every shard.
     pub(crate) fn restrict_first_view(&mut self, shard_map: &'a ShardMap, shards: &'a [bool]) {
         self.first_view_shards = Some((shard_map, shards));
-    }
-
-    /// Lets the search use the tenant's index among `indexes`.
-    pub(crate) fn set_tenant_indexes(&mut self, indexes: &'a TenantTable) {
-        self.tenant_index =
-            indexes.get(&self.scopes.tenant.hash).map(|index| &**index).inspect(|it| it.prefetch_fields());
     }
 
     /// Returns about how many rows and chunk vectors the tenant has in the views. The cost of [`SearchPlan::execute`] grows with it.
@@ -135,15 +141,14 @@ impl<'a> SearchPlan<'a> {
     /// The loops over masks and postings are inlined into it, so that they use the CPU's widest instructions.
     #[inline(always)]
     fn compute_candidates(self, join: Option<StatisticsJoin<'_>>) -> Result<Candidates> {
-        let Self { query, space, extended_views, mut scopes, first_view_shards, tenant_index, read_scope: _read_scope } =
-            self;
+        let Self { query, space, extended_views, mut scopes, first_view_shards, read_scope: _read_scope } = self;
         let extension = query.extension.as_deref();
         if let Some(tenant_query) = extension.and_then(|extension| extension.tenants.as_ref()) {
             let summary =
                 Summary { tenants: extended::list_tenants(&extended_views, tenant_query)?, ..Summary::default() };
             return Ok(Candidates { summary: Some(Box::new(summary)), ..Candidates::default() });
         }
-        tenant_index.into_iter().for_each(|index| scopes.set_index(index));
+        let tenant_index = scopes.tenant_index;
         let term_hashes: SmallVec<[u64; 8]> = match extension.and_then(|extension| extension.text.as_ref()) {
             Some(text) => text.patterns.iter().map(|pattern| hash_term(&pattern.term)).collect(),
             None => query.keyword.iter().flat_map(|keyword| &keyword.terms).map(|term| hash_term(term)).collect(),

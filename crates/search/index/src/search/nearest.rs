@@ -56,6 +56,8 @@ pub(super) fn rank_documents(
     };
     let read_indexed_vector = |row: u32| {
         let (scope, row) = find_origin(INDEX_TAG, row);
+        // Most rows whose vectors are read become hits.
+        scope.snapshot.prefetch_id(row);
         scope.snapshot.as_segment().expect("an index has only rows of segments").read_stored_vector(row)
     };
     let test_rows = |batch: &[(u32, u32)]| rows.test_rows(batch.iter().map(|&(tag, row)| find_origin(tag, row)));

@@ -7,14 +7,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use raftsearch_analyzer::Analyzer;
-use raftsearch_blockfile::Corruption;
+use raftsearch_blockfile::{Corruption, prefetch_slice};
 use raftsearch_columns::{CompiledFilter, ParsedRow};
 use raftsearch_model::limits::MAX_SHARD_IDS;
 use raftsearch_model::{Filter, FormatVersion, ShardId};
 use raftsearch_routing::ShardMap;
 use raftsearch_runtime::should_stop;
+use smallvec::SmallVec;
 
-use super::indexed_rows::{PartValues, assign_parts, map_parts};
+use super::indexed_rows::{PartValues, map_parts};
 use crate::bitmap::{clear_trailing_bits, count_bits, get_bit, iterate_bits, iterate_word};
 use crate::hashing::{HashedKey, HashedTenant};
 use crate::length_sum::LengthSum;
@@ -22,7 +23,7 @@ use crate::memtable::Memtable;
 use crate::segment::Segment;
 use crate::segment::format::Partition;
 use crate::source::{Snapshot, Source};
-use crate::tenant_index::{MaskStore, StoredMask, TenantIndex};
+use crate::tenant_index::{MaskStore, StoredMask, TenantIndex, TenantTable};
 use crate::{Candidate, RowAddress, View};
 
 /// The mask of a filter with a longer encoding is not stored.
@@ -129,29 +130,54 @@ pub(crate) struct Scopes<'a> {
 
 impl<'a> Scopes<'a> {
     /// Finds the sources that have rows of `tenant`, among the given number of the oldest of each of `views`.
-    pub fn locate(views: &[(&'a View, usize)], tenant: &'a str) -> Result<Self, Corruption> {
+    pub fn locate(
+        views: &[(&'a View, usize)],
+        tenant: &'a str,
+        tenant_indexes: Option<&'a TenantTable>,
+    ) -> Result<Self, Corruption> {
         let tenant = HashedTenant::new(tenant);
+        let tenant_index = tenant_indexes.and_then(|indexes| indexes.get(&tenant.hash)).map(|index| &**index);
+        prefetch_slice(tenant_index.map_or(&[], std::slice::from_ref));
         let iterate_snapshots = || views.iter().flat_map(|&(view, count)| &view.snapshots[..count]);
         let mut source_count = 0;
         for snapshot in iterate_snapshots() {
             source_count += 1;
             snapshot.prefetch_fields();
         }
+        tenant_index.into_iter().for_each(TenantIndex::prefetch_fields);
+        let (mut parts, mut next_part) = (SmallVec::<[_; 64]>::with_capacity(source_count), 0);
         for snapshot in iterate_snapshots() {
+            let mut part = None;
             match &snapshot.source {
-                Source::Segment(segment) => segment.rows.prefetch_tenant(tenant),
+                Source::Segment(segment) => {
+                    if let Some(index) = tenant_index {
+                        part = index.find_segment_part(&segment.rows, tenant, next_part)?;
+                    }
+                    match part {
+                        Some((index, _)) => next_part = index + 1,
+                        None => segment.rows.prefetch_tenant(tenant),
+                    }
+                }
                 Source::Memtable(memtable) => memtable.rows.prefetch_tenant_slot(tenant),
             }
+            parts.push(part);
         }
 
+        let mut parts = parts.into_iter();
         let mut scopes = Vec::with_capacity(source_count);
         for (&(view, count), view_index) in views.iter().zip(0..) {
             for (snapshot, source) in view.snapshots[..count].iter().zip(0..) {
+                let part = parts.next().flatten();
                 let (tenant_rows, rows) = match &snapshot.source {
-                    Source::Segment(segment) => match segment.rows.find_tenant(tenant)? {
-                        Some(partition) => (TenantRows::Segment(&segment.rows, partition), partition.get_tenant_rows()),
-                        None => continue,
-                    },
+                    Source::Segment(segment) => {
+                        let partition = part.map(|(_, partition)| partition);
+                        let Some(partition) =
+                            partition.map_or_else(|| segment.rows.find_tenant(tenant), |it| Ok(Some(it)))?
+                        else {
+                            continue;
+                        };
+                        (TenantRows::Segment(&segment.rows, partition), partition.get_tenant_rows())
+                    }
                     Source::Memtable(memtable) => match memtable.rows.prefetch_tenant(tenant) {
                         // The index is set below, once the name has arrived.
                         true => (TenantRows::Memtable(&memtable.rows, 0), 0..snapshot.counts.rows),
@@ -164,7 +190,7 @@ impl<'a> Scopes<'a> {
                     index: 0,
                     view: view_index,
                     source,
-                    part: None,
+                    part: part.map(|(index, _)| index as u32),
                     snapshot,
                     tenant_rows,
                     rows,
@@ -200,18 +226,12 @@ impl<'a> Scopes<'a> {
             lengths: LengthSum::default(),
             has_hidden_rows: false,
             has_hidden_indexed_rows: false,
-            tenant_index: None,
+            tenant_index,
             words: Vec::new(),
             stored_live_mask: None,
             stored_filter_mask: None,
             filter: None,
         })
-    }
-
-    /// Lets the search use the vectors and the masks of `tenant_index`.
-    pub fn set_index(&mut self, tenant_index: &'a TenantIndex) {
-        assign_parts(tenant_index, &mut self.scopes);
-        self.tenant_index = Some(tenant_index);
     }
 
     /// Returns the tenant's stored masks, and the snapshots that they must reflect.

@@ -332,7 +332,7 @@ impl Segment {
     }
 
     #[inline]
-    fn has_tenant(&self, partition: &Partition, tenant: HashedTenant<'_>) -> Result<bool, Corruption> {
+    pub fn has_tenant(&self, partition: &Partition, tenant: HashedTenant<'_>) -> Result<bool, Corruption> {
         Ok(match tenant.inline_name.get_inline() {
             Some(_) => partition.tenant_name == tenant.inline_name,
             None => self.read_tenant_bytes(partition)? == tenant.name.as_bytes(),

@@ -12,6 +12,7 @@ use super::maintenance::{JOB_COUNT, compute_max_batch_bytes};
 use super::{Batch, MaskStore, Part, SegmentSet, TenantIndex, find_part};
 use crate::IndexError;
 use crate::segment::Segment;
+use crate::segment::format::Partition;
 use crate::source::Shared;
 
 /// A tenant with fewer rows is in few segments, and its entry would take more memory than its rows.
@@ -48,6 +49,7 @@ pub(super) struct PlannedTenant {
     /// The end of the offsets.
     pub row_count: u32,
     pub parts: Vec<Part>,
+    partitions: Vec<Partition>,
     /// About how many bytes the keyword index takes at most, or 0 if the tenant gets none.
     pub keyword_bytes: u64,
 }
@@ -74,7 +76,8 @@ impl PlannedTenant {
 
     /// Returns the memory of the tenant's entry in a half-empty table.
     fn count_entry_bytes(&self) -> u64 {
-        (2 * size_of::<(u64, Arc<TenantIndex>)>() + size_of::<TenantIndex>() + size_of_val(&*self.parts)) as u64
+        let part_bytes = self.parts.len() * (size_of::<Part>() + size_of::<Partition>());
+        (2 * size_of::<(u64, Arc<TenantIndex>)>() + size_of::<TenantIndex>() + part_bytes) as u64
     }
 }
 
@@ -110,6 +113,7 @@ impl Plan {
                     row_count: partition.row_count,
                     offset,
                 });
+                tenant.partitions.push(*partition);
                 tenant.keyword_bytes += keyword::estimate_bytes(partition);
                 (tenant.hash, tenant.row_count) = (partition.tenant_hash, offset.saturating_add(partition.row_count));
             }
@@ -169,8 +173,15 @@ impl Plan {
                 let masks = tenant.stores_masks().then(|| {
                     Box::new(MaskStore::new(parts.clone(), vectors.clone(), get_ranks(), input.runtime.memory.clone()))
                 });
-                let index =
-                    TenantIndex { row_count: tenant.row_count, keyword, vectors, batch: batch.clone(), parts, masks };
+                let index = TenantIndex {
+                    row_count: tenant.row_count,
+                    keyword,
+                    vectors,
+                    batch: batch.clone(),
+                    parts,
+                    partitions: tenant.partitions.into(),
+                    masks,
+                };
                 Ok((tenant.hash, Arc::new(index)))
             };
         tenants.into_iter().zip(keyword_indexes).zip(vectors).map(create_entry).collect()

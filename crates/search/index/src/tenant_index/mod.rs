@@ -16,11 +16,13 @@ use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use raftsearch_blockfile::prefetch_slice;
+use raftsearch_blockfile::{Corruption, prefetch_slice};
 use raftsearch_runtime::{HashMap, Reservation};
 use raftsearch_vector::TenantVectors;
 
+use crate::hashing::HashedTenant;
 use crate::segment::Segment;
+use crate::segment::format::Partition;
 use crate::source::Shared;
 use keyword::KeywordIndex;
 use maintenance::Schedule;
@@ -56,12 +58,6 @@ impl Part {
     pub fn get_word_range(&self) -> Range<usize> {
         self.offset as usize / 64..(self.offset + self.row_count).div_ceil(64) as usize
     }
-
-    /// Returns whether these are the `rows` of `segment`.
-    #[inline]
-    pub fn has_rows(&self, segment: &Segment, rows: &Range<u32>) -> bool {
-        self.segment_address == std::ptr::from_ref(segment).addr() && self.first_row == rows.start
-    }
 }
 
 /// The index of one tenant, and of any other with the same hash.
@@ -74,15 +70,37 @@ pub(crate) struct TenantIndex {
     batch: Arc<Batch>,
     /// In the order of their offsets.
     pub parts: Arc<[Part]>,
+    /// A copy of the record of each part, which saves a search one lookup in each segment.
+    partitions: Box<[Partition]>,
     /// Only a large tenant has one.
     pub masks: Option<Box<MaskStore>>,
 }
 
 impl TenantIndex {
+    /// Returns the index and the partition of the part of `tenant` in `segment`. It looks at `first_index` first, because
+    /// the parts normally have the order of a search's sources.
+    #[inline]
+    pub fn find_segment_part(
+        &self,
+        segment: &Segment,
+        tenant: HashedTenant<'_>,
+        first_index: usize,
+    ) -> Result<Option<(usize, &Partition)>, Corruption> {
+        for index in (first_index..self.parts.len()).chain(0..first_index) {
+            if self.parts[index].segment_address == std::ptr::from_ref(segment).addr()
+                && segment.has_tenant(&self.partitions[index], tenant)?
+            {
+                return Ok(Some((index, &self.partitions[index])));
+            }
+        }
+        Ok(None)
+    }
+
     /// Starts loading what every search reads.
     #[inline]
     pub fn prefetch_fields(&self) {
         prefetch_slice(&self.parts);
+        prefetch_slice(&self.partitions);
         self.vectors.iter().for_each(TenantVectors::prefetch_start);
     }
 }
