@@ -56,6 +56,11 @@ pub trait Clock: Send + Sync {
     /// Returns the CPU time that the calling thread has used. It is a system call.
     fn get_thread_cpu_time(&self) -> Duration;
 
+    /// Like [`Clock::get_thread_cpu_time`], within about 1 ms, but mostly without a system call. It may step back.
+    fn estimate_thread_cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Completes at or after `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
 }

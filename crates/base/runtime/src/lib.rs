@@ -11,6 +11,7 @@
 mod batch_read;
 mod clock;
 mod closable_file;
+mod cost_scope;
 mod cpu_meter;
 mod disk;
 mod interruption;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 pub use batch_read::{BatchRead, DIRECT_READ_ALIGNMENT, read_batch};
 pub use clock::{Clock, Instant, TimeoutError};
 pub use closable_file::ClosableFile;
+pub use cost_scope::set_cost_handler;
 pub use cpu_meter::{CpuMeter, CpuTimer};
 pub use disk::{CacheAdvice, Directory, Disk, DiskSpace, File, FileIdentity};
 pub use futures::future::BoxFuture;
@@ -39,7 +41,7 @@ pub use network::{
     CROWDED_IDLE_TIMEOUT, Connection, FrameReceiver, FrameSender, LinkStatistics, Listener, MAX_FRAME_BYTES, Network,
 };
 pub use space::{BuildCost, DiskBudget, SpaceAccount, SpaceLevel, SpaceReservation, SpaceStatus, SpaceUsage};
-pub use tasks::{Pool, Tasks};
+pub use tasks::{CpuUsage, Pool, Tasks};
 pub use work_budget::WorkBudget;
 pub use working_memory::{MeteredAllocator, WorkingMemory};
 

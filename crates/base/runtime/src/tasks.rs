@@ -1,9 +1,11 @@
 //! Asynchronous tasks and blocking jobs.
 
 use std::future::{Future, pending};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 
+use crate::cost_scope::CostScope;
 use crate::{BoxFuture, Runtime};
 
 /// A set of threads for blocking jobs. Jobs of different pools never queue behind each other.
@@ -36,6 +38,15 @@ impl Pool {
     pub const DISK_SEARCH_THREADS_PER_CORE: usize = 3;
     /// Further threads of [`Pool::Search`], which read the hits of searches from the disk.
     pub const DISK_FETCH_THREADS_PER_CORE: usize = 2;
+}
+
+/// How much of the machine a process uses and may use.
+#[derive(Clone, Copy, Debug)]
+pub struct CpuUsage {
+    /// The CPU time of all threads, except those of [`Pool::Background`].
+    pub foreground_time: Duration,
+    /// The cores that the process would have if it and its neighbors grew in proportion until none was idle. At least 1.
+    pub capacity: f64,
 }
 
 /// An executor.
@@ -72,6 +83,11 @@ pub trait Tasks: Send + Sync {
     /// Announces that tasks arrive in bursts for the next few milliseconds, so that idle workers should help at once.
     fn expect_bursts(&self) {}
 
+    /// Returns the process's use of the cores. It is a system call.
+    fn get_cpu_usage(&self) -> CpuUsage {
+        CpuUsage { foreground_time: Duration::ZERO, capacity: self.get_parallelism() as f64 }
+    }
+
     /// Returns the number of cores that the process may use.
     fn get_parallelism(&self) -> usize;
 
@@ -93,6 +109,11 @@ impl Runtime {
         F: FnOnce() -> T + Send + 'static,
     {
         let (sender, receiver) = oneshot::channel();
+        let scope = CostScope::get_current().map(|scope| (scope, self.clock.clone()));
+        let job = move || match scope {
+            Some((scope, clock)) => scope.run_step(&*clock, job),
+            None => job(),
+        };
         self.tasks.spawn_blocking(pool, Box::new(move || drop(sender.send(job()))));
         async move {
             match receiver.await {

@@ -1,9 +1,13 @@
 //! The operating system's clocks.
 
+use std::cell::Cell;
 use std::future::pending;
 use std::time::{Duration, SystemTime};
 
 use crate::{BoxFuture, Clock, Instant};
+
+/// For this long after a read of its CPU clock, a thread is assumed to run without a break.
+const CPU_CLOCK_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(super) struct SystemClock {
     origin: std::time::Instant,
@@ -26,6 +30,17 @@ impl Clock for SystemClock {
 
     fn get_thread_cpu_time(&self) -> Duration {
         rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    }
+
+    fn estimate_thread_cpu_time(&self) -> Duration {
+        thread_local! {
+            static LAST_READ: Cell<Option<(std::time::Instant, Duration)>> = const { Cell::new(None) };
+        }
+        let now = std::time::Instant::now();
+        let last_read = LAST_READ.get().filter(|&(read_at, _)| now - read_at < CPU_CLOCK_INTERVAL);
+        let (read_at, cpu_time) = last_read.unwrap_or_else(|| (now, self.get_thread_cpu_time()));
+        LAST_READ.set(Some((read_at, cpu_time)));
+        cpu_time + (now - read_at)
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

@@ -30,6 +30,8 @@ pub(super) struct CoreEstimate {
     pub thread_count: usize,
     /// The fraction of the cores' time that all processes have used at normal priority.
     pub foreground_load: f64,
+    /// See [`crate::CpuUsage::capacity`].
+    pub capacity: f64,
 }
 
 impl CpuTimes {
@@ -89,12 +91,14 @@ impl CoreShare {
                 let idle_cores = (new.idle_seconds - old.idle_seconds) / elapsed;
                 let own_cores = (new.process_seconds - old.process_seconds) / elapsed;
                 let (core_count, nice_cores) = (new.core_count as f64, (new.nice_seconds - old.nice_seconds) / elapsed);
+                let busy_cores = (core_count - idle_cores - nice_cores).max(own_cores).max(f64::EPSILON);
                 CoreEstimate {
+                    capacity: (core_count * own_cores / busy_cores).max(core_count - busy_cores),
                     thread_count: compute_share(core_count, own_cores, idle_cores),
                     foreground_load: 1.0 - (idle_cores + nice_cores) / core_count,
                 }
             }
-            _ => CoreEstimate { thread_count: usize::MAX, foreground_load: 0.0 },
+            _ => CoreEstimate { thread_count: usize::MAX, foreground_load: 0.0, capacity: f64::INFINITY },
         })
     }
 }

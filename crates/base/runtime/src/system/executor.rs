@@ -107,6 +107,8 @@ struct State {
     /// See [`Executor::get_search_load`].
     search_load: f64,
     is_busy_without_searches: bool,
+    /// The latest [`CoreEstimate::capacity`](super::core_share::CoreEstimate::capacity).
+    capacity: Option<f64>,
 }
 
 impl State {
@@ -135,8 +137,9 @@ pub(super) struct Executor {
 }
 
 impl Executor {
-    /// Starts an executor that runs until the process ends. `core_share` limits its awake workers.
-    pub fn start(max_worker_count: usize, core_share: Option<CoreShare>) -> &'static Self {
+    /// Starts an executor that runs until the process ends. With `follows_load`, the load of the cores limits its awake
+    /// workers and paces builds.
+    pub fn start(max_worker_count: usize, follows_load: bool) -> &'static Self {
         let reactor = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let executor: &Self = Box::leak(Box::new(Self {
             state: Mutex::new(State { worker_count: 1, max_awake_count: max_worker_count, ..State::default() }),
@@ -147,7 +150,7 @@ impl Executor {
             burst_check_count: AtomicU8::new(0),
         }));
         start_thread("worker", || executor.run_worker());
-        start_thread("monitor", || executor.run_monitor(core_share));
+        start_thread("monitor", move || executor.run_monitor(follows_load));
         executor
     }
 
@@ -191,6 +194,11 @@ impl Executor {
     /// Returns whether the cores have lately been busy, and the process has served few searches.
     pub fn is_busy_without_searches(&self) -> bool {
         self.state.lock().is_busy_without_searches
+    }
+
+    /// Returns [`crate::CpuUsage::capacity`].
+    pub fn get_capacity(&self) -> f64 {
+        self.state.lock().capacity.unwrap_or(f64::INFINITY).clamp(1.0, self.max_worker_count as f64)
     }
 
     /// Trades CPU time for latency until the monitor's second check from now. See `journal/design/time-slots.md`.
@@ -316,14 +324,16 @@ impl Executor {
         MutexGuard::unlocked(state, || tasks.into_iter().flatten().for_each(Waker::wake));
     }
 
-    fn run_monitor(&'static self, mut core_share: Option<CoreShare>) {
+    fn run_monitor(&'static self, follows_load: bool) {
+        let mut core_share = CoreShare::new();
         let mut state = self.state.lock();
         loop {
             let estimate = MutexGuard::unlocked(&mut state, || {
                 thread::sleep(MONITOR_INTERVAL);
-                core_share.as_mut()?.update_estimate()
+                core_share.update_estimate()
             });
-            if let Some(estimate) = estimate {
+            state.capacity = estimate.map(|estimate| estimate.capacity).or(state.capacity);
+            if let Some(estimate) = estimate.filter(|_| follows_load) {
                 state.max_awake_count = estimate.thread_count;
                 let search_count = std::mem::take(&mut state.search_count);
                 state.search_load = if search_count > 0 { estimate.foreground_load } else { 0.0 };
@@ -411,7 +421,7 @@ mod tests {
 
     #[test]
     fn busy_workers_are_joined_by_all_others_after_each_idle_period() {
-        let executor = Executor::start(6, None);
+        let executor = Executor::start(6, false);
         for idle_intervals in [0, 1, 2, 20, 0, 20] {
             thread::sleep(MONITOR_INTERVAL * idle_intervals);
             let barrier = Arc::new(Barrier::new(6));
@@ -425,7 +435,7 @@ mod tests {
 
     #[test]
     fn blocked_workers_are_replaced_beyond_the_limit_of_awake_workers() {
-        let executor = Executor::start(4, None);
+        let executor = Executor::start(4, false);
         for _ in 0..3 {
             executor.state.lock().max_awake_count = 1;
             let barrier = Arc::new(Barrier::new(4));
@@ -439,7 +449,7 @@ mod tests {
 
     #[test]
     fn batch_of_a_blocked_worker_is_requeued() {
-        let executor = Executor::start(2, None);
+        let executor = Executor::start(2, false);
         // In the first round the second worker is not started yet. In the others it sleeps or waits for events.
         for idle_intervals in [0, 0, 1, 5] {
             thread::sleep(MONITOR_INTERVAL * idle_intervals);
@@ -466,7 +476,7 @@ mod tests {
     #[test]
     fn batch_ends_with_the_task_that_passes_its_deadline() {
         let (tasks, _handles): (VecDeque<_>, Vec<_>) = (0..3).map(|_| async_task::spawn(async {}, drop)).unzip();
-        let (executor, batch) = (Executor::start(1, None), Mutex::new(Batch { tasks, is_overdue: false }));
+        let (executor, batch) = (Executor::start(1, false), Mutex::new(Batch { tasks, is_overdue: false }));
         assert_eq!(executor.run_batch(&batch, Instant::now()), Some(1));
         assert_eq!(batch.lock().tasks.len(), 2);
         assert_eq!(executor.run_batch(&batch, Instant::now() + Duration::from_secs(600)), None);
@@ -475,7 +485,7 @@ mod tests {
 
     #[test]
     fn yielded_tasks_are_a_backlog_and_resume_in_order_between_the_tasks_that_they_wake() {
-        let (executor, task_count) = (Executor::start(1, None), 3 * RESUMED_TASKS);
+        let (executor, task_count) = (Executor::start(1, false), 3 * RESUMED_TASKS);
         let (sender, receiver) = mpsc::channel();
         // The only worker runs this task, so all others are queued before the first of them starts.
         executor.spawn(Box::pin(async move {
@@ -498,7 +508,7 @@ mod tests {
 
     #[test]
     fn yielded_task_resumes_while_another_task_is_always_ready() {
-        let (executor, has_resumed) = (Executor::start(1, None), Arc::new(AtomicBool::new(false)));
+        let (executor, has_resumed) = (Executor::start(1, false), Arc::new(AtomicBool::new(false)));
         run_tasks(executor, 2, |index| {
             let has_resumed = has_resumed.clone();
             poll_fn(move |context| {
@@ -519,7 +529,7 @@ mod tests {
     fn timer_fires_while_another_task_is_always_ready_or_blocks_its_worker() {
         for (worker_count, is_blocking) in [(1, false), (2, true)] {
             let has_fired = Arc::new(AtomicBool::new(false));
-            run_tasks(Executor::start(worker_count, None), 2, |index| {
+            run_tasks(Executor::start(worker_count, false), 2, |index| {
                 let has_fired = has_fired.clone();
                 async move {
                     if index == 0 {
@@ -537,7 +547,7 @@ mod tests {
     #[test]
     fn no_wakeup_is_lost_between_yields_timers_and_other_threads() {
         for worker_count in [1, 4] {
-            let executor = Executor::start(worker_count, None);
+            let executor = Executor::start(worker_count, false);
             run_tasks(executor, 20, |index| async move {
                 for step in index..index + 300 {
                     match step % 30 {
@@ -553,7 +563,7 @@ mod tests {
 
     #[test]
     fn panic_ends_only_its_task() {
-        let executor = Executor::start(1, None);
+        let executor = Executor::start(1, false);
         executor.spawn(Box::pin(async { panic!("this panic is expected") }));
         run_tasks(executor, 1, |_| async {});
     }

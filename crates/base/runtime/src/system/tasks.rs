@@ -8,13 +8,13 @@ use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Builder;
 
 use super::LogOutput;
 use super::allocator::{disable_thread_cache, enable_thread_cache, release_free_memory};
-use super::core_share::CoreShare;
 use super::executor::Executor;
-use crate::{BoxFuture, Pool, Tasks};
+use crate::{BoxFuture, CpuUsage, Pool, Tasks};
 
 /// Jobs of [`Pool::Disk`] mostly wait for `fdatasync`, so its size does not depend on the core count.
 const DISK_THREAD_COUNT: usize = 8;
@@ -29,7 +29,14 @@ static CORE_COUNT: OnceLock<usize> = OnceLock::new();
 static MEASURES_LOAD: AtomicBool = AtomicBool::new(true);
 /// The shared worker threads of the process, which start with its first task.
 static WORKERS: LazyLock<&Executor> =
-    LazyLock::new(|| Executor::start(count_cores(), MEASURES_LOAD.load(Relaxed).then(CoreShare::new)));
+    LazyLock::new(|| Executor::start(count_cores(), MEASURES_LOAD.load(Relaxed)));
+/// The CPU time that the threads of [`Pool::Background`] have reported, in nanoseconds.
+static BACKGROUND_CPU_NS: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    /// In a thread of [`Pool::Background`], the part of its CPU time that it has reported.
+    static REPORTED_CPU_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
+}
 
 /// A thread of a pool that is idle for this long releases its memory, which mimalloc otherwise does only while allocating.
 const RELEASE_DELAY: Duration = Duration::from_secs(2);
@@ -79,7 +86,10 @@ impl SystemTasks {
             compute_jobs: start("compute", Pool::Compute, || ()),
             encoding_jobs: start("encoding", Pool::Encoding, || ()),
             bulk_jobs: start("bulk", Pool::Bulk, || lower_thread_priority(10)),
-            background_jobs: start("background", Pool::Background, || lower_thread_priority(10)),
+            background_jobs: start("background", Pool::Background, || {
+                REPORTED_CPU_TIME.set(Some(Duration::ZERO));
+                lower_thread_priority(10);
+            }),
             search_jobs: start("search", Pool::Search, || lower_thread_priority(5)),
         }
     }
@@ -137,6 +147,18 @@ fn start_pool(name: &str, thread_count: usize, initialize_thread: fn()) -> flume
     sender
 }
 
+fn read_cpu_clock(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().unwrap_or_default()
+}
+
+fn report_background_time() {
+    if let Some(reported_time) = REPORTED_CPU_TIME.get() {
+        let cpu_time = read_cpu_clock(ClockId::ThreadCPUTime);
+        BACKGROUND_CPU_NS.fetch_add(cpu_time.saturating_sub(reported_time).as_nanos() as u64, Relaxed);
+        REPORTED_CPU_TIME.set(Some(cpu_time));
+    }
+}
+
 fn run_jobs(receiver: &flume::Receiver<Job>) {
     /// The jobs that all pools have started.
     static JOB_COUNT: AtomicU64 = AtomicU64::new(0);
@@ -144,6 +166,7 @@ fn run_jobs(receiver: &flume::Receiver<Job>) {
     while let Some(job) = next_job.take() {
         JOB_COUNT.fetch_add(1, Relaxed);
         job();
+        report_background_time();
         while next_job.is_none() && !(receiver.is_disconnected() && receiver.is_empty()) {
             let job_count = JOB_COUNT.load(Relaxed);
             next_job = receiver.recv_timeout(RELEASE_DELAY).ok().or_else(|| {
@@ -216,6 +239,7 @@ impl Tasks for SystemTasks {
         }
         let run_time = RESUMED_AT.get().elapsed();
         if run_time >= *PAUSE_INTERVALS.start() {
+            report_background_time();
             let run_time = run_time.min(*PAUSE_INTERVALS.end());
             let deadline = Instant::now() + run_time * MAX_PAUSE_RATIO;
             thread::sleep(run_time.mul_f64(compute_pause_ratio(WORKERS.get_search_load())));
@@ -247,6 +271,12 @@ impl Tasks for SystemTasks {
             Pool::Search => &self.search_jobs,
         };
         assert!(jobs.send(job).is_ok(), "every thread of pool {pool:?} has panicked");
+    }
+
+    fn get_cpu_usage(&self) -> CpuUsage {
+        let background_time = Duration::from_nanos(BACKGROUND_CPU_NS.load(Relaxed));
+        let foreground_time = read_cpu_clock(ClockId::ProcessCPUTime).saturating_sub(background_time);
+        CpuUsage { foreground_time, capacity: WORKERS.get_capacity() }
     }
 
     fn get_parallelism(&self) -> usize {
