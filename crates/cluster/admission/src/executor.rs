@@ -5,14 +5,15 @@
 //! disk.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use metrics::{Counter, counter};
 use raftsearch_runtime::{CancellationGuard, Instant, Interruption, JobLimits, Pool, Runtime, should_stop};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::scheduler::{Scheduler, SearchPermit};
+use crate::queue::{FairQueue, Lane, Ticket, hash_tenant};
 use crate::tuning::executor::*;
+use crate::tuning::queue::BURST_TIME;
 
 /// Why a step has no result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,22 +51,16 @@ pub enum StepKind {
     DiskFetch,
 }
 
-/// One node's threads for searches.
+/// One node's threads for searches, and the queue before them.
 pub struct SearchExecutor {
-    runtime: Runtime,
+    pub(crate) queue: Arc<FairQueue>,
     time_slice: Duration,
-    /// Costly steps have slots of their own, so that they never delay the cheap ones.
-    inline: Scheduler,
-    offloaded: Arc<Scheduler>,
-    /// A read of one document takes milliseconds, so it must not wait for costly steps either.
-    reads: Arc<Scheduler>,
-    /// Cheap steps that wait for the disk. Fetches have their own slots, so that a search queues only once.
-    disk_searches: Arc<Scheduler>,
-    disk_fetches: Arc<Scheduler>,
+    /// The result of [`SearchExecutor::get_queue_delay`] in nanoseconds. Concurrent updates may lose a sample.
+    queue_delay_ns: AtomicU64,
     refusals: Counter,
 }
 
-/// Runs the steps of one search.
+/// Runs the steps of one search or write.
 #[derive(Clone, Copy)]
 pub struct StepRunner<'a> {
     executor: &'a SearchExecutor,
@@ -74,63 +69,127 @@ pub struct StepRunner<'a> {
     deadline: Instant,
 }
 
+/// The right to run on a worker. Dropping it passes the slot on.
+pub struct SearchPermit<'a>(Ticket<&'a FairQueue>);
+
+impl SearchPermit<'_> {
+    /// Returns whether the search arrived at a queue that no short burst explains.
+    pub fn has_met_backlog(&self) -> bool {
+        self.0.backlog_time >= MIN_BACKLOG_TIME
+    }
+}
+
+/// A wait ends before the deadline, so that the client learns of the overload and not of unreachable shards.
+pub(crate) fn compute_latest_start(now: Instant, deadline: Instant) -> Instant {
+    now + (deadline - now) * 2 / 3
+}
+
+fn estimate_write_time(document_count: usize, byte_count: usize) -> Duration {
+    WRITE_TIME_PER_KIB * document_count.max(byte_count >> 10) as u32
+}
+
 impl SearchExecutor {
     /// The default of `time_slice`.
     pub const DEFAULT_TIME_SLICE: Duration = TIME_SLICE;
 
     /// Creates an executor whose steps may occupy a shared worker for `time_slice`.
     pub fn new(runtime: Runtime, time_slice: Duration) -> Self {
-        let core_count = runtime.tasks.get_parallelism();
         Self {
-            runtime,
+            queue: FairQueue::new(runtime),
             time_slice,
-            inline: Scheduler::new(core_count * INLINE_SLOTS_PER_CORE, MAX_INLINE_WAIT, MIN_REFUSING_INLINE_LENGTH),
-            offloaded: Scheduler::new(core_count, MAX_OFFLOADED_WAIT, 0)
-                .with_reserve(Pool::RESERVE_SEARCH_THREAD_COUNT)
-                .into(),
-            reads: Scheduler::new(Pool::DOCUMENT_READ_THREAD_COUNT, MAX_OFFLOADED_WAIT, 0).into(),
-            disk_searches: Scheduler::new(core_count * (Pool::DISK_SEARCH_THREADS_PER_CORE - 1), MAX_OFFLOADED_WAIT, 0)
-                .with_reserve(core_count)
-                .into(),
-            disk_fetches: Scheduler::new(core_count * Pool::DISK_FETCH_THREADS_PER_CORE, MAX_OFFLOADED_WAIT, 0).into(),
+            queue_delay_ns: AtomicU64::new(0),
             refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
         }
     }
 
-    /// Returns the runner of a search of `tenant`. `collection` is any id of its collection.
+    /// Returns the runner of a search or write of `tenant`. `collection` is the first group of its collection.
     pub fn create_runner(&self, collection: u64, tenant: &str, deadline: Instant) -> StepRunner<'_> {
-        StepRunner { executor: self, tenant: xxh3_64_with_seed(tenant.as_bytes(), collection), deadline }
+        StepRunner { executor: self, tenant: hash_tenant(collection, tenant), deadline }
     }
 
-    /// Returns how long the calls of ordinary tenants have lately waited for a worker.
+    /// Returns how long calls have lately waited for a worker, except those that yield to other tenants.
     pub fn get_queue_delay(&self) -> Duration {
-        Duration::ZERO
+        Duration::from_nanos(self.queue_delay_ns.load(Relaxed))
     }
 
-    /// Waits for a worker for about 1 ms of the calls of several tenants, none of which is over its share.
+    /// Waits for a worker for about 1 ms of the calls of several tenants, none of which [`StepRunner::is_over_share`].
     pub async fn acquire_batch_slot(&self, deadline: Instant) -> Result<SearchPermit<'_>, ExecutionError> {
-        self.create_runner(0, "", deadline).acquire_inline_slot().await
+        self.acquire_worker(None, deadline).await
+    }
+
+    /// Returns whether bulk writes should be committed in small parts, because the node's clients also read.
+    pub fn has_frequent_reads(&self) -> bool {
+        self.queue.has_frequent_reads()
+    }
+
+    /// Waits until reads leave CPU time for a part of a bulk write, or until `latest_start`. All bulk writes to
+    /// `collection` count as one tenant.
+    pub async fn wait_for_bulk_slot(
+        &self,
+        collection: u64,
+        document_count: usize,
+        byte_count: usize,
+        latest_start: Instant,
+    ) {
+        let tenant = !hash_tenant(collection, "");
+        let _ticket = self.queue.acquire_ticket(Some(tenant), Lane::Bulk, latest_start).await;
+        self.queue.charge_time(tenant, estimate_write_time(document_count, byte_count));
+    }
+
+    async fn acquire_worker(&self, tenant: Option<u64>, deadline: Instant) -> Result<SearchPermit<'_>, ExecutionError> {
+        let runtime = &self.queue.runtime;
+        let start = runtime.now();
+        let ticket = self.acquire_ticket(tenant, Lane::Call, start, deadline).await?;
+        // Everything else goes first, so that a backlog forms in the queue and not in the sockets.
+        runtime.tasks.yield_to_io().await;
+        if !(ticket.has_waited && tenant.is_some_and(|tenant| self.queue.check_excess(tenant))) {
+            let (delay_ns, mean_ns) = ((runtime.now() - start).as_nanos() as u64, self.queue_delay_ns.load(Relaxed));
+            self.queue_delay_ns.store(delay_ns.midpoint(mean_ns), Relaxed);
+        }
+        Ok(SearchPermit(ticket))
+    }
+
+    async fn acquire_ticket(
+        &self,
+        tenant: Option<u64>,
+        lane: Lane,
+        now: Instant,
+        deadline: Instant,
+    ) -> Result<Ticket<&FairQueue>, ExecutionError> {
+        match self.queue.acquire_ticket(tenant, lane, compute_latest_start(now, deadline)).await {
+            _ if self.queue.runtime.now() >= deadline => Err(ExecutionError::Deadline),
+            ticket => ticket.ok_or(ExecutionError::Overloaded),
+        }
+        .inspect_err(|_| self.refusals.increment(1))
     }
 }
 
 impl<'a> StepRunner<'a> {
-    /// Returns whether the tenant's calls must not run in a batch.
+    /// Returns whether the tenant's calls have to yield to those of others, and so must not run in a batch.
     pub fn is_over_share(self) -> bool {
-        false
+        self.executor.queue.check_excess(self.tenant)
     }
 
     /// Waits for the tenant's share of the shared workers, which the first step on a node's replicas needs.
     pub async fn acquire_inline_slot(self) -> Result<SearchPermit<'a>, ExecutionError> {
-        let slot = self.acquire_slot(&self.executor.inline).await?;
-        // Everything else goes first, so that a backlog forms in the scheduler and not in the sockets.
-        self.executor.runtime.tasks.yield_to_io().await;
-        Ok(slot)
+        self.executor.acquire_worker(Some(self.tenant), self.deadline).await
+    }
+
+    /// Charges the tenant for a write of `byte_count` bytes to a shard that this node leads. It waits only if the tenant
+    /// is over its share, and not for so long that the coordinator would send the write again. Returns false to refuse it.
+    pub async fn admit_proposal(self, byte_count: usize) -> bool {
+        let (queue, now) = (&self.executor.queue, self.executor.queue.runtime.now());
+        let latest_start = compute_latest_start(now, self.deadline).min(now + BURST_TIME);
+        let ticket = queue.acquire_ticket(Some(self.tenant), Lane::Proposal, latest_start).await;
+        ticket.map(|mut ticket| ticket.set_cpu_time(estimate_write_time(1, byte_count))).is_some()
     }
 
     /// Runs `step` on the calling thread. Fails if it needs more than one time slice, or the disk.
     pub fn try_inline<T>(self, step: impl FnOnce() -> T) -> Result<T, Interruption> {
+        let queue = &self.executor.queue;
         let limits = JobLimits { time_slice: Some(self.executor.time_slice), ..JobLimits::default() };
-        let result = self.executor.runtime.run_interruptible(limits, step);
+        let (result, cpu_time) = queue.runtime.measure_step(|| queue.runtime.run_interruptible(limits, step));
+        queue.charge_time(self.tenant, cpu_time);
         result.inspect_err(record_interruption)
     }
 
@@ -142,37 +201,26 @@ impl<'a> StepRunner<'a> {
         input_bytes: Option<usize>,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ExecutionError> {
-        let scheduler = match kind {
-            StepKind::Costly => &self.executor.offloaded,
-            StepKind::DocumentRead => &self.executor.reads,
-            StepKind::DiskSearch => &self.executor.disk_searches,
-            StepKind::DiskFetch => &self.executor.disk_fetches,
+        let lane = match kind {
+            StepKind::Costly => Lane::Costly,
+            StepKind::DocumentRead => Lane::DocumentRead,
+            StepKind::DiskSearch => Lane::DiskSearch,
+            StepKind::DiskFetch => Lane::DiskFetch,
         };
+        let (runtime, deadline) = (&self.executor.queue.runtime, self.deadline);
         // A step that stops late keeps its slot, so that its tenant cannot take further threads.
-        let slot = self.acquire_slot(scheduler).await?.into_owned(scheduler.clone());
-        let (runtime, guard) = (self.executor.runtime.clone(), CancellationGuard::default());
-        let (deadline, cancellation) = (Some(self.deadline), Some(guard.create_token()));
+        let mut ticket = self.executor.acquire_ticket(Some(self.tenant), lane, runtime.now(), deadline).await?.detach_work();
+        let (job_runtime, guard) = (runtime.clone(), CancellationGuard::default());
+        let cancellation = Some(guard.create_token());
         let job = move || {
-            let _slot = slot;
-            let limits = JobLimits { deadline, cancellation, time_slice: None, input_bytes };
-            let result = runtime.run_interruptible(limits, || (!should_stop(usize::MAX)).then(step));
+            let limits = JobLimits { deadline: Some(deadline), cancellation, time_slice: None, input_bytes };
+            let run_step = || job_runtime.run_interruptible(limits, || (!should_stop(usize::MAX)).then(step));
+            let (result, cpu_time) = job_runtime.measure_step(run_step);
+            ticket.set_cpu_time(cpu_time);
             result.inspect_err(record_interruption)?.ok_or(ExecutionError::Deadline)
         };
-        let runtime = &self.executor.runtime;
-        let result = runtime.timeout_at(self.deadline, runtime.run_blocking(Pool::Search, job)).await;
+        let result = runtime.timeout_at(deadline, runtime.run_blocking(Pool::Search, job)).await;
         result.unwrap_or(Err(ExecutionError::Deadline))
-    }
-
-    async fn acquire_slot(self, scheduler: &'a Scheduler) -> Result<SearchPermit<'a>, ExecutionError> {
-        let (runtime, deadline) = (&self.executor.runtime, self.deadline);
-        let now = runtime.now();
-        // The wait ends before the deadline, so that the client learns of the overload and not of unreachable shards.
-        match runtime.timeout_at(now + (deadline - now) * 2 / 3, scheduler.acquire_slot(self.tenant, now)).await {
-            _ if runtime.now() >= deadline => Err(ExecutionError::Deadline),
-            Ok(Ok(slot)) => Ok(slot),
-            _ => Err(ExecutionError::Overloaded),
-        }
-        .inspect_err(|_| self.executor.refusals.increment(1))
     }
 }
 

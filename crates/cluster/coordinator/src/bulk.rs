@@ -1,6 +1,6 @@
 //! Bulk writes, which yield to searches.
 //!
-//! The lines of one shard are one log entry, unless the throttle's budget is smaller than that entry. They are then
+//! The lines of one shard are one log entry, unless the node's clients also read. They are then
 //! committed in parts, one after another, because applying a large entry takes a core of each replica for too long.
 //! A shard also ends an entry at a bound on its work, and the next part begins there.
 
@@ -20,7 +20,7 @@ use crate::{CollectionRoutes, Coordinator, LeaderFailure, RequestKey, is_fenced,
 /// A bulk write up to this size is an application's edit and not a load.
 const MAX_UNTHROTTLED_OPERATIONS: usize = 32;
 /// These two decide where the parts begin. Changing them would make a retry across an upgrade apply lines twice.
-pub(crate) const MIN_PART_OPERATIONS: usize = 32;
+const MIN_PART_OPERATIONS: usize = 32;
 const MAX_PART_COUNT: usize = 32;
 /// Deletions count as no work, but each replica decodes all of an entry's operations at once.
 const MAX_ENTRY_OPERATIONS: usize = 32 << 10;
@@ -195,7 +195,8 @@ impl BulkWrite<'_> {
         let Self { coordinator, routes, deadline, .. } = *self;
         let total_count = operations.len();
         let part_size = total_count.div_ceil(MAX_PART_COUNT).max(MIN_PART_OPERATIONS);
-        let is_split = deadline - self.start >= MIN_SPLITTING_TIME && !coordinator.bulk_throttle.has_room(total_count);
+        let executor = coordinator.cluster.get_executor();
+        let is_split = deadline - self.start >= MIN_SPLITTING_TIME && executor.has_frequent_reads();
         let has_placeholders = fingerprint.is_some();
         while results.len() < total_count {
             let offset = results.len();
@@ -212,13 +213,12 @@ impl BulkWrite<'_> {
                 let idempotency = Idempotency { key: create_shard_key(key.text, operations[total_count - 1]), scope };
                 (idempotency, key.origin.with_line_numbers(&line_numbers[offset..end]))
             });
-            let _permit = if self.is_throttled {
-                let latest_start = self.draw_latest_start(offset, end, total_count);
-                coordinator.bulk_throttle.acquire_permit(end - offset, latest_start).await
-            } else {
-                None
-            };
             let part = &operations[offset..end];
+            if self.is_throttled {
+                let byte_count = part.iter().map(|it| count_work_bytes(it, routes.settings.dimensions)).sum();
+                let latest_start = self.draw_latest_start(offset, end, total_count);
+                executor.wait_for_bulk_slot(routes.first_group, part.len(), byte_count, latest_start).await;
+            }
             let part_results = coordinator.write_shard(routes, shard, part, identity, true, deadline).await?;
             let count = part_results.len();
             if !(1..=total_count - offset).contains(&count) {
@@ -229,7 +229,7 @@ impl BulkWrite<'_> {
         Ok(())
     }
 
-    /// The throttle delays entries but never fails them: they start by themselves, spread over half of the time.
+    /// The queue delays entries but never fails them: they start by themselves, spread over half of the time.
     fn draw_latest_start(&self, offset: usize, end: usize, total_count: usize) -> Instant {
         let fraction = self.coordinator.runtime.random.generate_u64() as f64 / u64::MAX as f64;
         let progress = (offset as f64 + (end - offset) as f64 * fraction) / total_count as f64;

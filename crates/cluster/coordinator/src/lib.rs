@@ -38,7 +38,7 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_admission::{NodeHealth, PageLimiter, SearchExecutor, Throttle};
+use raftsearch_admission::{NodeHealth, PageLimiter, SearchExecutor};
 use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_runtime::{BoxFuture, Instant, MemoryUse, Runtime, WorkBudget};
 
@@ -142,8 +142,6 @@ pub struct Coordinator {
     forwarding: forward::Forwarding,
     page_groupings: page_groupings::PageGroupings,
     synonym_cache: parking_lot::Mutex<synonyms::SynonymCache>,
-    /// Delays the entries of bulk writes. The caller records the searches that it protects.
-    pub bulk_throttle: Throttle,
     search_metrics: search::SearchMetrics,
     metadata_rounds: shared_rounds::SharedRounds<LogIndex>,
     export_limiter: PageLimiter,
@@ -156,7 +154,6 @@ impl Coordinator {
     pub fn new(runtime: Runtime, cluster: Arc<dyn Cluster>, node_id: NodeId, slot_mode: SlotMode) -> Self {
         Self {
             session: runtime.random.generate_u64(),
-            bulk_throttle: Throttle::new(runtime.clone(), bulk::MIN_PART_OPERATIONS),
             retry_budget: WorkBudget::with_refill(MAX_RETRY_BURST, RETRIES_PER_SECOND, &runtime.clock),
             export_limiter: PageLimiter::new(runtime.clone(), MemoryUse::Requests),
             runtime,

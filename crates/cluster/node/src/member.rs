@@ -55,8 +55,7 @@ impl Member {
         let catalog = Arc::new(Catalog::default());
         catalog.raise_cluster_version(multiraft.get_identity().get_cluster_version());
         let executor = SearchExecutor::new(runtime.clone(), config.tuning.search_time_slice);
-        let peers = multiraft.clone();
-        let admission = Admission::new(runtime.clone(), move || peers.get_last_read_backlog());
+        let admission = Admission::new(&executor);
         let service = Arc::new(Service::new(runtime.clone(), multiraft.clone(), catalog.clone(), executor));
         let context = Arc::new(MemberContext {
             coordinator: Coordinator::new(
@@ -93,6 +92,11 @@ impl Member {
         crate::text_settings::register_service(&member);
         crate::upgrade::register_service(&member);
         member
+    }
+
+    /// Returns the group by which load control knows the collection or alias `name`, or 0 if the catalog lacks it.
+    pub fn get_first_group(&self, name: &str) -> u64 {
+        self.catalog.find_by_name_or_alias(name).map_or(0, |entry| entry.routes.first_group)
     }
 
     /// Waits until a restart of this node would keep the catalog through `index`, which it has applied.

@@ -12,7 +12,7 @@ use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{EntryClass, GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{
-    RetiredAnswer, ShardReader, classify_entry, decode_output, is_following_import, is_lookup_entry, writes_documents,
+    RetiredAnswer, ShardReader, classify_entry, decode_output, is_following_import, is_lookup_entry, peek_single_write_tenant, writes_documents,
 };
 
 use super::{DroppedError, Service};
@@ -56,6 +56,7 @@ impl Service {
                     None if get_shard_reader(&handle).is_some_and(|reader| reader.may_repeat_write(&entry)) => {
                         Ok(Box::pin(self.propose_repetition(handle, entry)).await)
                     }
+                    None if !self.admit_write(&handle, &entry, deadline).await => Ok(Err(Refusal::Overloaded)),
                     None => Ok(self.propose_entry(&handle, entry).await),
                 },
                 LeaderAction::FindOutput(entry) => match find_output(&handle, &entry) {
@@ -127,6 +128,13 @@ impl Service {
             }
         };
         Response::ReadIndexes(join_all(groups.into_iter().map(get_index)).await)
+    }
+
+    /// Charges a single write to its tenant, and waits while that is over its share. Returns false to refuse the write.
+    async fn admit_write(&self, handle: &ReplicaHandle, entry: &[u8], deadline: Instant) -> bool {
+        let reader = get_shard_reader(handle).filter(|_| handle.is_leader() && !handle.lacks_majority());
+        let Some((reader, tenant)) = reader.zip(peek_single_write_tenant(entry)) else { return true };
+        self.executor.create_runner(self.get_first_group(reader), tenant, deadline).admit_proposal(entry.len()).await
     }
 
     /// A write that backpressure has refused is proposed again if it is within the quota of its tenant. So is an import

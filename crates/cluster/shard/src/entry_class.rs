@@ -25,6 +25,14 @@ pub fn hash_tenant(descriptor: &[u8], entry: &[u8]) -> Option<u64> {
     Some(xxh3_64_with_seed(operation.key.tenant.as_bytes(), collection))
 }
 
+/// Returns the tenant of `entry` if that is a write of one document. It decodes nothing after the tenant.
+pub fn peek_single_write_tenant(entry: &[u8]) -> Option<&str> {
+    let (_, Entry::Write(write)) = Entry::parse(entry)? else { return None };
+    let ((_, _, operation_count, tenant), _) =
+        postcard::take_from_bytes::<(AttemptId, Option<Idempotency>, usize, &str)>(write.body).ok()?;
+    (operation_count == 1).then_some(tenant)
+}
+
 /// Returns whether `entry` drops its shard.
 pub fn is_drop_entry(entry: &[u8]) -> bool {
     matches!(Entry::parse(entry), Some((_, Entry::Drop)))

@@ -22,7 +22,8 @@ impl Node {
     /// Fails if a search, a read or a single write of `tenant` would now be refused as overloaded, so that the caller
     /// need not parse it.
     pub fn check_admission(&self, collection: &str, tenant: &str, access: Access) -> Result<()> {
-        self.0.member.get().map_or(Ok(()), |member| member.admission.check_request(collection, tenant, access))
+        let Some(member) = self.0.member.get() else { return Ok(()) };
+        member.admission.check_request(member.get_first_group(collection), tenant, access)
     }
 
     /// Commits one write.
@@ -199,7 +200,7 @@ impl Node {
         let needs_majorities = !request.allow_partial && request.consistency != Consistency::Local;
         let search = context.search_with_current_settings(collection, request, search);
         let result = context.await_read(&mut permit, collection, list_shards, needs_majorities, search).await;
-        permit.record_search(result.as_ref().err(), &member.coordinator.bulk_throttle);
+        permit.record_search(result.as_ref().err());
         result.map_err(|error| context.report_error(&permit, collection, error))
     }
 }
