@@ -45,7 +45,7 @@ impl Pool {
 pub struct CpuUsage {
     /// The CPU time of all threads, except those of [`Pool::Background`].
     pub foreground_time: Duration,
-    /// The cores that the process would have if it and its neighbors grew in proportion until none was idle. At least 1.
+    /// The cores that the process would have if it and its neighbors grew in proportion until none was idle.
     pub capacity: f64,
 }
 

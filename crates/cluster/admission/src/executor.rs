@@ -123,17 +123,18 @@ impl SearchExecutor {
     }
 
     /// Waits until reads leave CPU time for a part of a bulk write, or until `latest_start`. All bulk writes to
-    /// `collection` count as one tenant.
-    pub async fn wait_for_bulk_slot(
+    /// `collection` count as one tenant. The caller holds the result until the part is committed.
+    pub async fn acquire_bulk_slot(
         &self,
         collection: u64,
         document_count: usize,
         byte_count: usize,
         latest_start: Instant,
-    ) {
+    ) -> Option<SearchPermit<'_>> {
         let tenant = !hash_tenant(collection, "");
-        let _ticket = self.queue.acquire_ticket(Some(tenant), Lane::Bulk, latest_start).await;
+        let ticket = self.queue.acquire_ticket(Some(tenant), Lane::Bulk, latest_start).await;
         self.queue.charge_time(tenant, estimate_write_time(document_count, byte_count));
+        ticket.map(SearchPermit)
     }
 
     async fn acquire_worker(&self, tenant: Option<u64>, deadline: Instant) -> Result<SearchPermit<'_>, ExecutionError> {
@@ -209,7 +210,8 @@ impl<'a> StepRunner<'a> {
         };
         let (runtime, deadline) = (&self.executor.queue.runtime, self.deadline);
         // A step that stops late keeps its slot, so that its tenant cannot take further threads.
-        let mut ticket = self.executor.acquire_ticket(Some(self.tenant), lane, runtime.now(), deadline).await?.detach_work();
+        let mut ticket =
+            self.executor.acquire_ticket(Some(self.tenant), lane, runtime.now(), deadline).await?.detach_work();
         let (job_runtime, guard) = (runtime.clone(), CancellationGuard::default());
         let cancellation = Some(guard.create_token());
         let job = move || {

@@ -90,7 +90,8 @@ impl Admission {
         deadline: Instant,
     ) -> Result<Permit<'_>> {
         let (queue, tenant, lane) = (&*self.queue, hash_tenant(collection, tenant), access.get_lane());
-        let ticket = queue.acquire_ticket(Some(tenant), lane, compute_latest_start(queue.runtime.now(), deadline)).await;
+        let ticket =
+            queue.acquire_ticket(Some(tenant), lane, compute_latest_start(queue.runtime.now(), deadline)).await;
         let mut ticket = ticket.ok_or_else(|| self.refuse_request(access))?;
         // The response is encoded after the permit has ended.
         let mut work = ticket.detach_work();

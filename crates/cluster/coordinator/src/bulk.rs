@@ -214,11 +214,13 @@ impl BulkWrite<'_> {
                 (idempotency, key.origin.with_line_numbers(&line_numbers[offset..end]))
             });
             let part = &operations[offset..end];
-            if self.is_throttled {
+            let _permit = if self.is_throttled {
                 let byte_count = part.iter().map(|it| count_work_bytes(it, routes.settings.dimensions)).sum();
                 let latest_start = self.draw_latest_start(offset, end, total_count);
-                executor.wait_for_bulk_slot(routes.first_group, part.len(), byte_count, latest_start).await;
-            }
+                executor.acquire_bulk_slot(routes.first_group, part.len(), byte_count, latest_start).await
+            } else {
+                None
+            };
             let part_results = coordinator.write_shard(routes, shard, part, identity, true, deadline).await?;
             let count = part_results.len();
             if !(1..=total_count - offset).contains(&count) {

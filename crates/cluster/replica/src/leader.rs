@@ -12,7 +12,8 @@ use raftsearch_model::{DocumentKey, FormatVersion, LogIndex};
 use raftsearch_multiraft::{EntryClass, GroupId, ProposeError, ReadError, ReplicaHandle};
 use raftsearch_runtime::{Instant, Pool};
 use raftsearch_shard::{
-    RetiredAnswer, ShardReader, classify_entry, decode_output, is_following_import, is_lookup_entry, peek_single_write_tenant, writes_documents,
+    RetiredAnswer, ShardReader, classify_entry, decode_output, is_following_import, is_lookup_entry,
+    peek_single_write_tenant, writes_documents,
 };
 
 use super::{DroppedError, Service};

@@ -45,7 +45,8 @@ pub use command::{
 pub use deduplication::{FinalAttempts, RetiredAnswer};
 pub use descriptor::{DescriptorExtension, ShardDescriptor};
 pub use entry_class::{
-    classify_entry, hash_tenant, is_drop_entry, is_following_import, is_lookup_entry, peek_single_write_tenant, writes_documents,
+    classify_entry, hash_tenant, is_drop_entry, is_following_import, is_lookup_entry, peek_single_write_tenant,
+    writes_documents,
 };
 pub use external_versions::{DeletedVersion, VersionOrigin};
 pub use operation::{MAX_ENTRY_WORK_BYTES, count_work_bytes};

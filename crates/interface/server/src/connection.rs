@@ -318,7 +318,8 @@ impl HttpServer {
         } else if let Err(error) = check_header_size(&request) {
             (StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, ApiError::with_unread_body(error)).into_response()
         } else {
-            let (runtime, response) = (self.state.node.get_runtime(), pin!(self.route_request(request, &uri, connection)));
+            let (runtime, response) =
+                (self.state.node.get_runtime(), pin!(self.route_request(request, &uri, connection)));
             RequestProgress::run_request(runtime.now(), runtime.run_in_cost_scope(response)).await?
         };
         let elapsed = start.elapsed();

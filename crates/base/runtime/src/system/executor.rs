@@ -59,6 +59,8 @@ const YIELDED_TASKS_PER_WORKER: usize = 4;
 const MIN_BACKLOG_TASKS: usize = 12;
 /// The cores are busy from this load on, which does not count builds.
 const MIN_BUSY_LOAD: f64 = 0.5;
+/// However busy other processes keep the cores, this one counts on this many.
+const MIN_CAPACITY: f64 = 0.5;
 /// This many searches between two estimates of the cores' use are about 200 per second.
 const MAX_NEGLIGIBLE_SEARCHES: usize = 50;
 
@@ -198,7 +200,7 @@ impl Executor {
 
     /// Returns [`crate::CpuUsage::capacity`].
     pub fn get_capacity(&self) -> f64 {
-        self.state.lock().capacity.unwrap_or(f64::INFINITY).clamp(1.0, self.max_worker_count as f64)
+        self.state.lock().capacity.unwrap_or(f64::INFINITY).clamp(MIN_CAPACITY, self.max_worker_count as f64)
     }
 
     /// Trades CPU time for latency until the monitor's second check from now. See `journal/design/time-slots.md`.

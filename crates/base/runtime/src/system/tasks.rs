@@ -28,8 +28,7 @@ const DEDICATED_THREAD_COUNT: usize = 4;
 static CORE_COUNT: OnceLock<usize> = OnceLock::new();
 static MEASURES_LOAD: AtomicBool = AtomicBool::new(true);
 /// The shared worker threads of the process, which start with its first task.
-static WORKERS: LazyLock<&Executor> =
-    LazyLock::new(|| Executor::start(count_cores(), MEASURES_LOAD.load(Relaxed)));
+static WORKERS: LazyLock<&Executor> = LazyLock::new(|| Executor::start(count_cores(), MEASURES_LOAD.load(Relaxed)));
 /// The CPU time that the threads of [`Pool::Background`] have reported, in nanoseconds.
 static BACKGROUND_CPU_NS: AtomicU64 = AtomicU64::new(0);
 

@@ -85,8 +85,8 @@ enum Slot {
 #[derive(Default)]
 struct Grant {
     slot: Option<Slot>,
-    /// The cost that its tenant has paid in advance.
-    estimate: Option<f64>,
+    /// Whether it counts as work in progress of its tenant.
+    is_work: bool,
     /// Whether it counts as a request in progress.
     is_in_window: bool,
     was_fast: bool,
@@ -132,7 +132,12 @@ impl FairQueue {
 
     /// Waits for the turn of `tenant` in `lane`. Returns `None` if the work is refused, or still waits at `latest_start`.
     /// Work without a tenant counts as within its share.
-    pub async fn acquire_ticket(&self, tenant: Option<u64>, lane: Lane, latest_start: Instant) -> Option<Ticket<&Self>> {
+    pub async fn acquire_ticket(
+        &self,
+        tenant: Option<u64>,
+        lane: Lane,
+        latest_start: Instant,
+    ) -> Option<Ticket<&Self>> {
         let decision = self.lock_state().request_grant(tenant, lane);
         match decision {
             Decision::Start(grant) => Some(Ticket::new(self, tenant, lane, Some(grant))),
@@ -165,7 +170,8 @@ impl FairQueue {
         let grant = ticket.grant.as_mut()?;
         if !lane.is_step() {
             // Its work is not one step that a slot could cover, so it starts when the workers have nothing else to do.
-            let _slot = Ticket::new(self, ticket.tenant, lane, Some(Grant { slot: grant.slot.take(), ..Grant::default() }));
+            let _slot =
+                Ticket::new(self, ticket.tenant, lane, Some(Grant { slot: grant.slot.take(), ..Grant::default() }));
             self.runtime.tasks.yield_to_io().await;
         }
         Some(ticket)
@@ -224,9 +230,13 @@ impl<Q: Deref<Target = FairQueue>> Ticket<Q> {
         Self { queue, tenant, lane, grant, receiver: None, cpu_time, backlog_time, has_waited }
     }
 
-    /// Moves the slot and the estimate into a ticket that can outlive the borrow of the queue.
+    /// Moves the slot and the work into a ticket that can outlive the borrow of the queue.
     pub fn detach_work(&mut self) -> Ticket<Arc<FairQueue>> {
-        let take_work = |it: &mut Grant| Grant { slot: it.slot.take(), estimate: it.estimate.take(), ..Grant::default() };
+        let take_work = |it: &mut Grant| Grant {
+            slot: it.slot.take(),
+            is_work: std::mem::take(&mut it.is_work),
+            ..Grant::default()
+        };
         let queue = self.queue.this.upgrade().expect("the queue is borrowed");
         let grant = self.grant.as_mut().map(take_work);
         self.grant.take_if(|grant| !grant.is_in_window);
@@ -253,10 +263,7 @@ impl<Q: Deref<Target = FairQueue>> Drop for Ticket<Q> {
         if let Some(tenant) = self.tenant.filter(|_| !self.cpu_time.is_zero()) {
             state.shares.charge_time(tenant, self.cpu_time);
         }
-        let frees_capacity = grant.slot.is_some() || grant.is_in_window;
         state.end_grant(self.tenant, self.lane, grant);
-        if frees_capacity {
-            state.serve_waiters();
-        }
+        state.serve_waiters();
     }
 }

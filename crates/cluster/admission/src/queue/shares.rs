@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use raftsearch_runtime::{CpuUsage, HashMap, Instant, Runtime};
 
+use super::Lane;
 use super::recent_count::RecentCount;
 use super::window::Window;
 use crate::tuning::queue::*;
@@ -15,7 +16,6 @@ use crate::tuning::queue::*;
 struct Bucket(f64);
 
 impl Bucket {
-    /// A negative `cost` is a refund.
     fn charge(&mut self, cost: f64, clock: f64) {
         self.0 = (self.0.max(clock) + cost).min(clock + MAX_DEBT);
     }
@@ -25,6 +25,13 @@ impl Bucket {
     }
 }
 
+/// A tenant's work in one lane.
+#[derive(Clone, Copy, Default)]
+struct Work {
+    started_count: u32,
+    mean_cost: f64,
+}
+
 /// What a node knows of one tenant.
 #[derive(Default)]
 pub(super) struct Account {
@@ -32,9 +39,8 @@ pub(super) struct Account {
     share: Bucket,
     /// It fills at [`MIN_SHARE`].
     guarantee: Bucket,
-    /// The mean cost from the end of one grant to that of the next, which each grant pays in advance.
-    mean_cost: f64,
-    /// The cost since the end of the last grant.
+    work: [Work; Lane::ALL.len()],
+    /// The cost since the last work has ended. It includes the steps that wait in no lane, such as fetches.
     latest_cost: f64,
     /// The reads and the writes that this node coordinates. Writes that wait for an election must not hold up searches.
     pub windows: [Window; 2],
@@ -104,7 +110,9 @@ impl Shares {
         if self.accounts.len() >= self.eviction_count {
             let (virtual_time, now) = (self.virtual_time, self.now);
             self.accounts.retain(|_, account| {
-                account.share.is_empty(virtual_time) || account.windows.iter().any(|window| window.is_in_use(now))
+                account.share.is_empty(virtual_time)
+                    || account.work.iter().any(|work| work.started_count > 0)
+                    || account.windows.iter().any(|window| window.is_in_use(now))
             });
             self.eviction_count = MIN_EVICTION_COUNT.max(2 * self.accounts.len());
         }
@@ -127,39 +135,40 @@ impl Shares {
             || self.find_account(tenant).is_none_or(|account| !account.guarantee.is_empty(seconds * *MIN_SHARE))
     }
 
-    /// Charges `tenant` its mean cost, and returns that. Otherwise any number of costly requests could start before the
-    /// first has been charged.
-    pub fn begin_grant(&mut self, tenant: u64) -> f64 {
-        let Account { share, mean_cost, .. } = *self.get_account(tenant);
-        if !share.is_empty(self.virtual_time) {
+    /// Returns whether the work of `tenant` in progress in `lane` is expected to cost less than [`MAX_STARTED_COST`].
+    /// Otherwise any number of costly requests could start before the first has been charged.
+    pub fn has_room(&self, tenant: u64, lane: Lane) -> bool {
+        let work = self.find_account(tenant).map(|account| account.work[lane as usize]).unwrap_or_default();
+        f64::from(work.started_count) * work.mean_cost < *MAX_STARTED_COST
+    }
+
+    pub fn begin_work(&mut self, tenant: u64, lane: Lane) {
+        let account = self.get_account(tenant);
+        account.work[lane as usize].started_count += 1;
+        let share = account.share;
+        if !share.is_empty(self.virtual_time) && lane != Lane::Bulk {
             self.protected_grants.record_event(self.now);
         }
         // The tenant stays over its share, and the others are entitled to as much as it has had.
         self.virtual_time = self.virtual_time.max(share.0 - 2.0 * BURST_COST);
-        self.add_cost(tenant, mean_cost);
-        mean_cost
     }
 
-    /// Refunds the result of [`Shares::begin_grant`].
-    pub fn end_grant(&mut self, tenant: u64, estimate: f64) {
-        let account = self.add_cost(tenant, -estimate);
-        let sample = std::mem::take(&mut account.latest_cost).min(MAX_DEBT);
-        account.mean_cost += (sample - account.mean_cost) / COST_SMOOTHING;
+    pub fn end_work(&mut self, tenant: u64, lane: Lane) {
+        let account = self.get_account(tenant);
+        let (work, cost) = (&mut account.work[lane as usize], std::mem::take(&mut account.latest_cost));
+        work.started_count -= 1;
+        // The mean rises at once, so that the first costly request holds back the next.
+        work.mean_cost = cost.midpoint(work.mean_cost).max(work.mean_cost * COST_DECAY);
     }
 
     pub fn charge_time(&mut self, tenant: u64, cpu_time: Duration) {
-        let cost = self.convert_time(cpu_time);
-        self.add_cost(tenant, cost).latest_cost += cost;
-    }
-
-    fn add_cost(&mut self, tenant: u64, cost: f64) -> &mut Account {
-        let (seconds, virtual_time) = (self.get_seconds(), self.virtual_time);
+        let (cost, seconds, virtual_time) = (self.convert_time(cpu_time), self.get_seconds(), self.virtual_time);
         self.spare.0 += cost;
         self.usage.2 += cost;
         let account = self.get_account(tenant);
+        account.latest_cost += cost;
         account.share.charge(cost, virtual_time);
         account.guarantee.charge(cost, seconds * *MIN_SHARE);
-        account
     }
 
     #[cfg(test)]

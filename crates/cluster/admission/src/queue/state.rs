@@ -37,7 +37,11 @@ impl Slots {
 pub(super) enum Decision {
     Start(Grant),
     /// The work waits in the flows of `owner`, which have had no free slot for `backlog_time`.
-    Wait { receiver: oneshot::Receiver<Grant>, owner: Option<u64>, backlog_time: Duration },
+    Wait {
+        receiver: oneshot::Receiver<Grant>,
+        owner: Option<u64>,
+        backlog_time: Duration,
+    },
     Refuse,
 }
 
@@ -74,7 +78,11 @@ impl QueueState {
         ];
         Self {
             shares: Shares::new(runtime),
-            slots: slot_counts.map(|(free_count, reserve_count)| Slots { free_count, reserve_count, ..Slots::default() }),
+            slots: slot_counts.map(|(free_count, reserve_count)| Slots {
+                free_count,
+                reserve_count,
+                ..Slots::default()
+            }),
             shared_flows: Flows::default(),
             tenant_flows: HashMap::default(),
             has_waiters: false,
@@ -98,7 +106,8 @@ impl QueueState {
             Lane::Bulk => self.has_frequent_reads(),
             _ => shares.protected_grants.get_count(now) >= MIN_PROTECTED_COUNT && shares.get_excess(tenant) > 0.0,
         };
-        (!is_paced || shares.has_budget(tenant)) && !self.is_window_full(tenant, lane)
+        (!is_paced || (shares.has_budget(tenant) && shares.has_room(tenant, lane)))
+            && !self.is_window_full(tenant, lane)
     }
 
     pub fn has_frequent_reads(&self) -> bool {
@@ -188,8 +197,10 @@ impl QueueState {
             self.shares.get_account(tenant).windows[index].request_count += 1;
             self.window.request_count += 1;
         }
-        let estimate = tenant.map(|tenant| self.shares.begin_grant(tenant));
-        Grant { slot, estimate, is_in_window: lane.is_request(), was_fast: false }
+        if let Some(tenant) = tenant {
+            self.shares.begin_work(tenant, lane);
+        }
+        Grant { slot, is_work: true, is_in_window: lane.is_request(), was_fast: false }
     }
 
     /// Returns what `grant` holds. The caller then serves the waiters.
@@ -200,8 +211,8 @@ impl QueueState {
         if grant.slot == Some(Slot::Reserve) {
             slots.reserve_holders.remove(&tenant);
         }
-        if let Some(estimate) = grant.estimate {
-            self.shares.end_grant(tenant, estimate);
+        if grant.is_work {
+            self.shares.end_work(tenant, lane);
         }
         if let Some(index) = lane.get_window_index().filter(|_| grant.is_in_window) {
             self.shares.get_account(tenant).windows[index].end_request(grant.was_fast);
@@ -219,7 +230,8 @@ impl QueueState {
                 false => self.select_shared_flow().or_else(|| self.select_tenant_flow()),
             };
             let Some((owner, lane)) = next else {
-                self.has_waiters = self.shared_flows.has_waiters() || self.tenant_flows.values().any(Flows::has_waiters);
+                self.has_waiters =
+                    self.shared_flows.has_waiters() || self.tenant_flows.values().any(Flows::has_waiters);
                 return;
             };
             self.grants_since_tenant_flow =

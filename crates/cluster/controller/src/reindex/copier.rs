@@ -320,10 +320,11 @@ impl<'a> Copier<'a> {
             let count = page.changes.len().min(config.tuning.reindex_batch_size);
             let (changes, deleted_versions) =
                 (page.changes.drain(..count).collect(), std::mem::take(&mut page.deleted_versions));
-            if is_throttled {
-                let (executor, latest_start) = (&self.context.service.executor, runtime.now() + MAX_THROTTLE_DELAY);
-                executor.wait_for_bulk_slot(target.routes.first_group, count, 0, latest_start).await;
-            }
+            let (executor, latest_start) = (&self.context.service.executor, runtime.now() + MAX_THROTTLE_DELAY);
+            let _permit = match is_throttled {
+                true => executor.acquire_bulk_slot(target.routes.first_group, count, 0, latest_start).await,
+                false => None,
+            };
             let (batch, start) = (Import { changes, deleted_versions, ..page }, runtime.now());
             let indexes =
                 coordinator.import_changes(&source_map, &target.routes, batch, start + IMPORT_TIMEOUT).await?;

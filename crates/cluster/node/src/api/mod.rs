@@ -144,7 +144,10 @@ impl<'a> Context<'a> {
     }
 
     async fn admit_request(&self, collection: &str, tenant: &str) -> Result<Permit<'a>> {
-        self.member.admission.admit_request(self.member.get_first_group(collection), tenant, self.access, self.deadline).await
+        self.member
+            .admission
+            .admit_request(self.member.get_first_group(collection), tenant, self.access, self.deadline)
+            .await
     }
 
     /// Brings the catalog up to date, or fails.
