@@ -107,16 +107,11 @@ impl Admission {
         })
     }
 
-    /// The messages have no counts, which would tell a tenant the load of the others.
+    /// The message has no counts, which would tell a tenant the load of the others.
     fn refuse_request(&self, access: Access) -> Error {
-        let (refusals, message) = match access {
-            Access::Read => (&self.read_refusals, "the node has no capacity for more reads of this tenant"),
-            Access::Write => {
-                (&self.write_refusals, "the node has no capacity for more writes of this tenant; it was not applied")
-            }
-        };
+        let refusals = if matches!(access, Access::Read) { &self.read_refusals } else { &self.write_refusals };
         refusals.increment(1);
-        Error::new(ErrorCode::Overloaded, message)
+        Error::new(ErrorCode::Overloaded, "the node has too many requests in progress")
     }
 }
 

@@ -14,20 +14,17 @@ pub(crate) mod requests {
 pub(crate) mod queue {
     use super::Duration;
 
-    fn env(name: &str, default: f64) -> f64 {
-        std::env::var(name).map_or(default, |it| it.parse().unwrap())
-    }
     /// While nothing waits, a tenant is within its share up to this.
     pub const IDLE_SHARE: f64 = 0.25;
     /// Beside other tenants, one that is over its share runs only while the node is less busy than this.
-    pub static MAX_UTILIZATION: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| env("T_UTIL", 0.85));
+    pub const MAX_UTILIZATION: f64 = 0.85;
     /// It gets this much even then, unless the others need it.
-    pub static MIN_SHARE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| env("T_MIN", 0.125));
+    pub const MIN_SHARE: f64 = 0.125;
     /// The cost by which a tenant may be ahead of its share, and the most that is remembered.
     pub const BURST_COST: f64 = 0.02;
     pub const MAX_DEBT: f64 = 0.1;
     /// Beside other tenants, one that is over its share may have work of this expected cost in progress in each lane.
-    pub static MAX_STARTED_COST: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| env("T_STARTED", 0.005));
+    pub const MAX_STARTED_COST: f64 = 0.005;
     /// The expected cost keeps this fraction of its value after cheaper work.
     pub const COST_DECAY: f64 = 0.9;
     /// Fewer requests than this in [`BURST_TIME`] need no headroom.

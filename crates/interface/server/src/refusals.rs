@@ -14,6 +14,8 @@ use raftsearch_runtime::{Runtime, WorkBudget};
 /// Two served requests pay for five refusals, so none is delayed up to about three times the capacity.
 const CREDITS_PER_SUCCESS: i64 = 5;
 const REFUSAL_COST: i64 = 2;
+/// Delays lower the rate of refusals. If that refilled the budget, immediate refusals would again take all of it.
+const DELAYED_REFUSAL_COST: i64 = 8 * REFUSAL_COST;
 const CREDITS_PER_SECOND: u32 = 100 * REFUSAL_COST as u32;
 const MAX_CREDITS: i64 = 1024 * REFUSAL_COST;
 /// It equals the `Retry-After` of a refusal.
@@ -48,7 +50,7 @@ impl RefusalPacer {
         if status != StatusCode::TOO_MANY_REQUESTS || self.budget.try_withdraw(REFUSAL_COST) {
             return;
         }
-        self.budget.overdraw(REFUSAL_COST);
+        self.budget.overdraw(DELAYED_REFUSAL_COST);
         let progress = RequestProgress::get_current(self.runtime.now());
         if progress.timeout.is_some() {
             self.delayed_refusals.increment(1);

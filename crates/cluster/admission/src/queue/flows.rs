@@ -43,7 +43,11 @@ impl Flow {
 
     /// Returns whether nothing waits, and nothing has lately been refused.
     pub fn is_idle(&self, now: Instant) -> bool {
-        self.is_empty() && now >= self.overflow_end
+        self.is_empty() && !self.is_overflowing(now)
+    }
+
+    pub fn is_overflowing(&self, now: Instant) -> bool {
+        now < self.overflow_end
     }
 
     pub fn get_oldest(&self) -> Option<&Waiter> {
@@ -60,25 +64,30 @@ impl Flow {
         if self.is_empty() { Duration::ZERO } else { now - self.busy_since }
     }
 
-    /// Returns whether another waiter is refused.
-    pub fn check_overflow(&mut self, now: Instant) -> bool {
-        let is_overflowing = now < self.overflow_end;
-        let min_count = if is_overflowing { MIN_OVERFLOW_WAITERS } else { MIN_WAITERS };
+    /// Returns whether another waiter is refused. `must_overflow` means that a flow which is served earlier overflows.
+    pub fn check_overflow(&mut self, must_overflow: bool, now: Instant) -> bool {
+        if must_overflow && !self.is_overflowing(now) {
+            self.begin_overflow(now);
+        }
+        let min_count = if self.is_overflowing(now) { MIN_OVERFLOW_WAITERS } else { MIN_WAITERS };
         let is_full = self.waiters.len() >= self.grants.get_count(now).max(min_count);
         is_full && self.record_overflow(now)
     }
 
     /// Records a full queue or a waiter's timeout. Returns whether that is an overflow, and not part of a burst.
     pub fn record_overflow(&mut self, now: Instant) -> bool {
-        if now >= self.overflow_end {
-            if self.get_busy_time(now) < BURST_TIME {
-                return false;
-            }
-            let kept_count = self.grants.get_count(now).max(MIN_OVERFLOW_WAITERS);
-            self.waiters.drain(..self.waiters.len().saturating_sub(kept_count));
+        if self.is_overflowing(now) {
+            self.overflow_end = now + BURST_TIME;
+        } else if self.get_busy_time(now) >= BURST_TIME {
+            self.begin_overflow(now);
         }
+        self.is_overflowing(now)
+    }
+
+    fn begin_overflow(&mut self, now: Instant) {
+        let kept_count = self.grants.get_count(now).max(MIN_OVERFLOW_WAITERS);
+        self.waiters.drain(..self.waiters.len().saturating_sub(kept_count));
         self.overflow_end = now + BURST_TIME;
-        true
     }
 
     pub fn push_waiter(&mut self, tenant: Option<u64>, now: Instant) -> oneshot::Receiver<Grant> {

@@ -141,7 +141,9 @@ impl FairQueue {
         let decision = self.lock_state().request_grant(tenant, lane);
         match decision {
             Decision::Start(grant) => Some(Ticket::new(self, tenant, lane, Some(grant))),
-            Decision::Wait { receiver, owner, backlog_time } => {
+            Decision::Wait { receiver, owner, backlog_time, is_overflowing } => {
+                let latest_start =
+                    if is_overflowing { latest_start.min(self.runtime.now() + BURST_TIME) } else { latest_start };
                 let mut ticket = Ticket::new(self, tenant, lane, None);
                 (ticket.receiver, ticket.backlog_time) = (Some(receiver), backlog_time);
                 Box::pin(self.wait_for_grant(ticket, owner, latest_start)).await

@@ -58,6 +58,8 @@ pub(super) struct Shares {
     spare: Bucket,
     /// The latest sample, its time, and the cost that `spare` has been charged since.
     usage: (CpuUsage, Instant, f64),
+    /// Until when `spare` may be needed. A sample takes tens of microseconds, so it is rare otherwise.
+    pub pacing_end: Instant,
     /// The grants to tenants within their share, and the clients' reads.
     pub protected_grants: RecentCount,
     pub reads: RecentCount,
@@ -74,6 +76,7 @@ impl Shares {
             eviction_count: MIN_EVICTION_COUNT,
             virtual_time: 0.0,
             spare: Bucket::default(),
+            pacing_end: Instant::default(),
             protected_grants: RecentCount::new(BURST_TIME),
             reads: RecentCount::new(BURST_TIME),
             now: Instant::default(),
@@ -88,12 +91,12 @@ impl Shares {
         self.now = self.now.max(now);
         // Charges miss the work of Raft, the transport and the kernel, and estimates are wrong.
         let (last_usage, sampled_at, charged_cost) = self.usage;
-        if now - sampled_at >= USAGE_INTERVAL {
+        if now - sampled_at >= if now < self.pacing_end { USAGE_INTERVAL } else { BURST_TIME } {
             self.usage = (self.runtime.tasks.get_cpu_usage(), now, 0.0);
             let cost = self.convert_time(self.usage.0.foreground_time.saturating_sub(last_usage.foreground_time));
             // The bucket overflows only by what the interval has left unused.
             self.spare.0 += cost - charged_cost;
-            self.spare.charge(0.0, self.get_seconds() * *MAX_UTILIZATION);
+            self.spare.charge(0.0, self.get_seconds() * MAX_UTILIZATION);
         }
     }
 
@@ -131,15 +134,15 @@ impl Shares {
     /// Returns whether `tenant` can run without taking the node beyond [`MAX_UTILIZATION`], or has had too little.
     pub fn has_budget(&self, tenant: u64) -> bool {
         let seconds = self.get_seconds();
-        !self.spare.is_empty(seconds * *MAX_UTILIZATION)
-            || self.find_account(tenant).is_none_or(|account| !account.guarantee.is_empty(seconds * *MIN_SHARE))
+        !self.spare.is_empty(seconds * MAX_UTILIZATION)
+            || self.find_account(tenant).is_none_or(|account| !account.guarantee.is_empty(seconds * MIN_SHARE))
     }
 
     /// Returns whether the work of `tenant` in progress in `lane` is expected to cost less than [`MAX_STARTED_COST`].
     /// Otherwise any number of costly requests could start before the first has been charged.
     pub fn has_room(&self, tenant: u64, lane: Lane) -> bool {
         let work = self.find_account(tenant).map(|account| account.work[lane as usize]).unwrap_or_default();
-        f64::from(work.started_count) * work.mean_cost < *MAX_STARTED_COST
+        f64::from(work.started_count) * work.mean_cost < MAX_STARTED_COST
     }
 
     pub fn begin_work(&mut self, tenant: u64, lane: Lane) {
@@ -157,7 +160,7 @@ impl Shares {
         let account = self.get_account(tenant);
         let (work, cost) = (&mut account.work[lane as usize], std::mem::take(&mut account.latest_cost));
         work.started_count -= 1;
-        // The mean rises at once, so that the first costly request holds back the next.
+        // The mean rises quickly, so that the first costly request holds back the next.
         work.mean_cost = cost.midpoint(work.mean_cost).max(work.mean_cost * COST_DECAY);
     }
 
@@ -168,7 +171,7 @@ impl Shares {
         let account = self.get_account(tenant);
         account.latest_cost += cost;
         account.share.charge(cost, virtual_time);
-        account.guarantee.charge(cost, seconds * *MIN_SHARE);
+        account.guarantee.charge(cost, seconds * MIN_SHARE);
     }
 
     #[cfg(test)]

@@ -41,6 +41,7 @@ pub(super) enum Decision {
         receiver: oneshot::Receiver<Grant>,
         owner: Option<u64>,
         backlog_time: Duration,
+        is_overflowing: bool,
     },
     Refuse,
 }
@@ -142,8 +143,10 @@ impl QueueState {
 
     fn check_flow(&mut self, owner: Option<u64>, lane: Lane) -> bool {
         let now = self.shares.now;
+        let must_overflow = self.shared_flows.get_flow(lane).is_overflowing(now);
         let is_refused = (lane.is_request() && self.window.is_full(now))
-            || (lane != Lane::Bulk && self.find_flow(owner, lane).is_some_and(|flow| flow.check_overflow(now)));
+            || (lane != Lane::Bulk
+                && self.find_flow(owner, lane).is_some_and(|flow| flow.check_overflow(must_overflow, now)));
         if is_refused {
             self.overload_end = now + BURST_TIME;
         }
@@ -157,6 +160,9 @@ impl QueueState {
         }
         if lane == Lane::Read {
             self.shares.reads.record_event(now);
+        }
+        if owner.is_some() {
+            self.shares.pacing_end = now + BURST_TIME;
         }
         let own_flows = owner.and_then(|tenant| self.tenant_flows.get(&tenant));
         let slot = self.slots[lane.get_slot_index()].find_slot(tenant);
@@ -176,11 +182,12 @@ impl QueueState {
         let flow = flows.get_flow_mut(lane);
         let receiver = flow.push_waiter(tenant, now);
         let backlog_time = if slot.is_none() { flow.get_busy_time(now) } else { Duration::ZERO };
+        let is_overflowing = flow.is_overflowing(now);
         self.has_waiters = true;
         if slot.is_some() {
             self.serve_waiters();
         }
-        Decision::Wait { receiver, owner, backlog_time }
+        Decision::Wait { receiver, owner, backlog_time, is_overflowing }
     }
 
     fn begin_grant(&mut self, tenant: Option<u64>, owner: Option<u64>, lane: Lane, slot: Option<Slot>) -> Grant {
