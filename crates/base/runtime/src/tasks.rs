@@ -88,6 +88,11 @@ pub trait Tasks: Send + Sync {
         CpuUsage { foreground_time: Duration::ZERO, capacity: self.get_parallelism() as f64 }
     }
 
+    /// Runs `task` beside the calling task, on a worker that is woken for it if one sleeps.
+    fn spawn_parallel(&self, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
+
     /// Returns the number of cores that the process may use.
     fn get_parallelism(&self) -> usize;
 
