@@ -1,39 +1,71 @@
-# Fair queuing against request counts and budgets
+# One fair queue
 
-One tenant's flood had raised the others' p99 2.9 to 3.5 times, against a target of 2 ([admission.md](admission.md)). The
-alternative is to queue searches fairly by their tenants' CPU time, and to shed by queue delay. It would need no flood
-classification and no latency budget, and so about 20 fewer constants.
+## Problem
 
-## Designs
+Release 0.5.0 counted requests at the entry node, while the scarce resource is CPU time, mostly at the replicas. A model's stress test found two
+consequences. Sixty-four scrolling clients of one tenant raised everyone's search p99 from under 10 ms to 250–490 ms, because 64 requests over six nodes are
+no flood. And a tenant that did count as a flood got 27–36% of its earlier rate, because its budget followed the others' latency toward an idle value.
+[Admission](admission.md) and [write bursts](write-bursts.md) describe those mechanisms, whose code is in `experiments/request-counts`.
 
-| Name | Design |
+## Design
+
+| Question | Answer |
 |---|---|
-| `counts` | Request counts classify a flood, and a budget that follows the others' latency throttles it |
-| `fair` | Start-time fair queuing before the index, charged with the time for which each step occupies its worker. A tenant whose queue has lasted 100 ms and delays by over 5 ms is shed, and then refused unparsed for 5 ms. No budget |
-| `both` | That queue behind the budget |
+| What is charged? | Every poll and blocking job of a client's request, and each search and fetch step on a replica. A leader charges an estimate for a write, 64 µs per KiB, because applies are not timed by tenant |
+| With which clock? | The thread's CPU clock, read at most once per millisecond and extrapolated in between. Wall time alone would charge a preemption of 50 ms to an innocent tenant |
+| Who is over its share? | A tenant that is 20 ms of all cores ahead of a virtual time. That time follows the tenants that are over their share, and grows at a quarter of the cores while nothing waits. So the largest tenant of an ordinary load stays in the order of arrival, and does not decide the p99 |
+| What protects the others? | They go first. A tenant over its share runs only while the process's measured CPU time, without builds, is under 85% of its capacity, and has at most 5 ms of expected work in progress |
+| What is shed? | A queue that has been busy for 0.5 s and is long keeps only what it serves in 50 ms. Each tenant over its share has its own, and the others share one |
+| What about overloads elsewhere? | A window on requests in progress, per tenant after a replica's refusal and per node after timeouts. This is what remains of the reduced limits: a node's own queue cannot see a congested network |
 
-The code is in `experiments/fair-queuing`. Its constants were not tuned.
+An account is removed when 16,384 exist and it is idle and within its share, so a million tenants take no more memory than that.
 
 ## Measurements
 
-Four idle virtual machines, each running the designs in turn three times (one run of `both` had not finished). Three nodes
-share 4 cores, with 150,000 documents and 4,200 searches/s with their writes. The largest tenant offers 12,000 searches/s for
-10 s. The machines' capacities differ and were not measured. The build had no link-time optimization. Cells are the minimum,
-median and maximum.
+The machine was shared with compilers and other tests, and a tenth to a fifth of its time was stolen, so a p99 without any costly tenant varied from 2 to 50 ms.
+Builds had no link-time optimization. Cells are single runs unless they list several.
 
-| Design | Others' p99, times the usual | Their worst second, ms | Their failed searches | The flood's served searches/s |
-|---|---|---|---|---|
-| `counts` | 1.1, **1.5**, 1.9 | 28, 90, 159 | 0 | 830, 1,020, 1,380 |
-| `fair` | 8.1, **14.0**, 22.9 | 75, 160, 510 | 0, 0, 246 | 5,050, 8,820, 11,960 |
-| `both` | 1.0, **1.3**, 2.0 | 33, 96, 190 | 0 | 880, 1,060, 1,250 |
+@@MEASUREMENTS@@
 
-## Decision
+### Each change
 
-`counts` stays. `both` ties with it and is more code.
+Three nodes of one core, 200,000 documents, 40% busy. The neighbors' search p99 in ms beside 64 clients of one tenant, and that tenant's rate.
 
-Fair queuing conserves work, so the flood gets nine times the throughput and the cores stay saturated. The likely reason
-that this hurts the others is that the queue orders only the index step. Parsing, the confirming round, Raft and the kernel's
-choice among three processes all wait in other queues. I had expected it to come within a factor of two.
+| Variant | Scrolls of 1,000 documents | Searches with `limit` 1,000 |
+|---|---|---|
+| Release 0.5.0 | 276 and **54% refused**; 98/s | 247; 148/s |
+| Priority and 85%, each grant paying its mean cost in advance | 571 and **43% refused**; 70/s | 606; 109/s |
+| The same at 70% | 328, 668; 36–41/s | 117, 712; 44–55/s |
+| And encoding threads at nice 10 | 212; 37/s | 327; 57/s |
+| **No advance payment, but at most 5 ms of expected work in progress; 85%** | **31**; 86/s | **35**; 134/s |
+| The same at 70% | 57; 50/s | 36; 72/s |
+| The same at 85%, with encoding threads at nice 5 | 19; 108/s | 39; 118/s |
 
-The ratio of `counts` is better than the earlier 2.9 to 3.5. The batching executor and the other machines and rates could
-each explain that; they were not separated. The target's ratio uses the median second, and the worst second is still poor.
+The bound on work in progress is the whole gain. A lower utilization only costs the tenant throughput. A lower priority for encoding was within the noise, and was left out.
+
+## Wrong guesses
+
+- **That pacing the starts is enough.** A page's cost comes after its start, in fetching, decoding and encoding. All 64 requests were in progress, their cheap calls were released
+  together whenever the budget allowed one, and hundreds of milliseconds of later steps followed. Each correction by the process's CPU clock also erased the advance payments.
+- **That a limit of 85% for all tenants over their share would do.** In a general overload most work is theirs, so refusals would come out of those 85%. Each tenant therefore keeps an eighth of the cores.
+- **That delayed refusals stay delayed.** The delays lowered the rate of refusals, which refilled their budget, and immediate refusals again took 2.5 per served request. A delayed refusal now costs eight.
+
+## The earlier attempt
+
+An earlier fair queue (`experiments/fair-queuing`) ordered only the index step, and kept the cores saturated. Three nodes shared 4 cores, at 4,200 searches/s, and the largest tenant offered 12,000.
+Cells are the minimum, median and maximum of three runs on each of four idle machines.
+
+| Design | Others' p99, times the usual | The flood's served searches/s |
+|---|---|---|
+| Request counts and a latency budget | 1.1, 1.5, 1.9 | 830, 1,020, 1,380 |
+| That queue | 8.1, 14.0, 22.9 | 5,050, 8,820, 11,960 |
+| Both | 1.0, 1.3, 2.0 | 880, 1,060, 1,250 |
+
+It lost by the target of twice the usual p99. Today's queue trades some of that ratio for the tenant's throughput too.
+
+## What is open
+
+- A follower's applies, builds, exports and the encoding of a replica's large reply count toward the node's 85%, but toward no tenant.
+- A tenant's first wave is not held back, because its cost is unknown. The neighbors' p99 in the first 2 s of the scrolls was 70–370 ms.
+- A CPU quota below one core is invisible, so such a node keeps no headroom, and only the order protects the neighbors.
+- Reads by id take no slot at the leader, so only their entry node holds them back.
