@@ -11,6 +11,7 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod blocks;
 mod candidates;
 #[cfg(target_arch = "aarch64")]
 mod neon;
@@ -23,7 +24,10 @@ mod tests;
 mod widening;
 
 use std::fmt;
+use std::str::FromStr;
+use std::sync::OnceLock;
 
+pub(crate) use blocks::{BlockSelection, BlockShape};
 pub(crate) use candidates::Candidates;
 use raftsearch_blockfile::prefetch;
 pub(crate) use signs::{LaneBytes, SIGN_BLOCK_ROWS, SignSlice, SignTables, pack_bits};
@@ -181,6 +185,8 @@ enum Level {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct InstructionSet(Level);
 
+static DEFAULT_SET: OnceLock<InstructionSet> = OnceLock::new();
+
 /// Calls the function of the module that belongs to an [`InstructionSet`].
 macro_rules! dispatch {
     ($instruction_set:expr, $function:ident$(::<$bits:literal>)?($($argument:expr),*)) => {
@@ -214,9 +220,31 @@ impl InstructionSet {
         levels.into_iter().filter_map(|(level, is_supported)| is_supported.then_some(Self(level)))
     }
 
-    /// Returns the fastest instruction set of this CPU.
+    /// Returns the fastest instruction set of this CPU, unless [`Self::set_as_default`] has chosen another.
     pub fn detect() -> Self {
-        Self::iterate_supported().next().unwrap_or(Self(Level::Scalar))
+        *DEFAULT_SET.get_or_init(|| Self::iterate_supported().next().unwrap_or(Self(Level::Scalar)))
+    }
+
+    /// Makes the whole process use this instruction set, so that a benchmark can stand for another CPU.
+    ///
+    /// # Panics
+    /// If [`Self::detect`] has been called.
+    pub fn set_as_default(self) {
+        DEFAULT_SET.set(self).expect("no instruction set is in use yet");
+    }
+
+    /// Returns whether this is AVX-512, with the extensions BW, DQ, VL, VBMI, VNNI and VPOPCNTDQ.
+    #[cfg(target_arch = "x86_64")]
+    #[inline]
+    pub fn has_avx512(self) -> bool {
+        self.0 == Level::Avx512
+    }
+
+    /// Returns whether this includes AVX2, BMI2 and POPCNT.
+    #[cfg(target_arch = "x86_64")]
+    #[inline]
+    pub fn has_avx2(self) -> bool {
+        self.0 != Level::Scalar
     }
 
     /// Calls `function`, compiled for this instruction set as far as it is inlined.
@@ -268,6 +296,17 @@ impl InstructionSet {
         dispatch!(self, compare_levels(levels, minimum))
     }
 
+    /// Returns the highest of `levels`.
+    #[inline(always)]
+    pub(crate) fn find_max_level(self, levels: &LaneBytes) -> u8 {
+        dispatch!(self, find_max_level(levels))
+    }
+
+    /// Appends the mean scores and the positions of the selected blocks to `output`.
+    pub(crate) fn select_blocks(self, selection: &BlockSelection<'_>, output: &mut Candidates) {
+        dispatch!(self, select_blocks(selection, output))
+    }
+
     /// Returns the dot products of each of `queries` with the codes of one `block` of centroids.
     #[inline(always)]
     pub(crate) fn multiply_centroids<const COUNT: usize>(
@@ -287,6 +326,15 @@ impl InstructionSet {
     /// Appends the candidates of `input` whose score is at least `minimum` and less than `limit` to `output`.
     pub(crate) fn select_candidates(self, input: &Candidates, minimum: f32, limit: f32, output: &mut Candidates) {
         dispatch!(self, select_candidates(input, minimum, limit, output))
+    }
+}
+
+impl FromStr for InstructionSet {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let found = Self::iterate_supported().find(|set| name.eq_ignore_ascii_case(&set.to_string()));
+        found.ok_or_else(|| format!("this CPU has no instruction set \"{name}\""))
     }
 }
 
