@@ -25,7 +25,35 @@ An account is removed when 16,384 exist and it is idle and within its share, so 
 The machine was shared with compilers and other tests, and a tenth to a fifth of its time was stolen, so a p99 without any costly tenant varied from 2 to 50 ms.
 Builds had no link-time optimization. Cells are single runs unless they list several.
 
-@@MEASUREMENTS@@
+Six nodes of one core are 40% busy, and 64 clients of one tenant wait for their responses. No request of a neighbor failed. Release 0.5.0's figures are those of the stress test, most of them on 12 nodes.
+
+| The tenant's requests | Neighbors' search p99 with 0.5.0, ms | With the queue (target 50) | The tenant's rate |
+|---|---:|---:|---:|
+| Scrolls of 1,000 documents | 247–488 | 49, 45; **61** while another cluster shared three of the cores | 77, 84; 33/s |
+| Exact vectors | 49 | 40 | 938/s |
+| Facets | 84 | 26 | 1,230/s |
+| Fuzzy with highlights | 282 | 31 | 817/s |
+| `limit` 1,000 | 531 | 45 | 123/s, and most are refused |
+| Imports, from 6 clients | 116, from 64 | 39 | 14,500 lines/s |
+| Single writes, from 256 clients | | **55** | 8,554/s |
+
+On 18 nodes of a third of a core, a hot tenant offered twice its earlier rate for 100 s. Its worst 10 s served 97% of that rate, and the last 146%, against a worst of 27–36% before. Its three nodes were full, so 29% of its searches were refused.
+
+The next table has three nodes. In the first two rows both builds ran at once, on a third of a core each, with 600 connections.
+
+| Load | 0.5.0 | The queue |
+|---|---|---|
+| Ten times the capacity: served, % of the capacity | 79 | 90 |
+| Three times | 71 | 85 |
+| Ten times over 3,000 connections, a quarter core each; an earlier build, whose refusals did not stay delayed | 52 | **41** |
+| One tenant floods with twice the capacity: its searches/s; the neighbors' p99, ms | 452; 26 | 2,256; **35** |
+| One tenant alone, searches/s | 6,933 | 6,615 |
+| One import alone, lines/s | 30,000 | 33,500 |
+
+**The capacity itself was 4 to 13% lower** than that of 0.5.0 in five simultaneous comparisons, at 24 waiting clients per node. The queue, its clock reads and the monitor's reads of
+`/proc/stat` are 2 to 3% of those profiles. The rest is not explained: the builds also differed in other changes, and most of the queue's were compiled incrementally.
+
+The constants of these mechanisms fell from 61 to 32. Their lines stayed at about 1,670, and the runtime gained 150.
 
 ### Each change
 
