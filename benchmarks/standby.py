@@ -24,7 +24,7 @@ import raftsearch
 NAME = "bench"
 NODE_COUNT = 3
 DIMENSIONS = 64
-REQUESTS_PER_SECOND = 100
+REQUESTS_PER_SECOND = 50
 
 
 class Cluster:
