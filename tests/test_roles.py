@@ -119,13 +119,14 @@ def test_standby_answers_the_retry_of_an_applied_write(cluster, collection, quer
 
 
 def test_only_the_current_follower_writes_and_reports(cluster, collection):
-    def report_progress(follower):
-        progress = {"follower": follower, "state": "following", "replicated_until": 1234}
+    def report_progress(follower, time=1234):
+        progress = {"follower": follower, "sequence": time, "state": "following", "replicated_until": time}
         return cluster.send(1, "PUT", f"{collection}/role/progress", progress)
 
     first = expect_success(set_role(cluster, collection, "standby", follower="f1", if_role="primary"))
     load_lines(cluster, f"{collection}@f1", LINES)
     expect_success(report_progress("f1"))
+    expect_success(report_progress("f1", 1000))
     for fields in ({"follower": "f2"}, {"follower": "f2", "replaces": "f0"}, {"if_role": "primary"}):
         expect_error(set_role(cluster, collection, "standby", **fields), 409, "version_conflict")
     second = expect_success(set_role(cluster, collection, "standby", follower="f2", replaces="f1"))

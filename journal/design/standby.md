@@ -69,6 +69,7 @@ if the layouts differ. Every unusual event ends the **session**: all tasks are d
 | An operator demotes the standby to stop the follower, which takes that as leave to compare | Only a process's first session may begin a copy |
 | A later write has the index of one that the standby has lost, and replaces its token | One token is kept for each leadership |
 | The source is dropped and created again, and its empty synonyms, aliases or keys are copied | Synonyms are written only after a check of the history. Aliases and keys need progress since their last round |
+| A delayed report of `copying` replaces a later one, and the promotion is refused. I had taken that for harmless, until seed 100876 failed | Reports have a sequence number |
 | A purge returns just before a planned promotion | The follower repeats it after the promotion, before it exits |
 | A key is revoked after a fail-over, and works again after the fail-back, where it is no imported key | An export marks keys as an import does, and a follower revokes every marked key that its source lacks |
 | `promote --from` names the wrong cluster, or is repeated days later | Keys and aliases are copied only by the run that has seen the follower pass its demotion |

@@ -88,6 +88,9 @@ pub enum FollowerState {
 pub struct FollowerProgress {
     /// The follower's id.
     pub follower: String,
+    /// A report is ignored if its follower has sent one with a higher number; by default 0.
+    #[serde(default)]
+    pub sequence: u64,
     /// What the follower is doing.
     pub state: FollowerState,
     /// The standby reflects every write that the source acknowledged before this time. It is absent during the first copy.

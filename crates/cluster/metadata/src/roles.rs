@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use raftsearch_model::{
-    CollectionId, CollectionRoles, EPOCH_SHIFT, Error, ErrorCode, FollowerProgress, FollowerState, FormatVersion,
-    LogIndex, Result, Role, RoleRequest, RoleScope, RoleStatus, Standby, get_epoch,
+    CollectionId, CollectionRoles, EPOCH_SHIFT, Error, ErrorCode, FollowerProgress, FormatVersion, LogIndex, Result,
+    Role, RoleRequest, RoleScope, RoleStatus, Standby, get_epoch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -203,10 +203,10 @@ impl RoleRecords {
         self.pending_fences.insert(scope, index);
     }
 
-    /// A delayed report hides no divergence. Its times may be earlier than the stored ones, which only understates them.
+    /// A delayed report would hide a divergence, or the end of the first copy.
     fn record_progress(&mut self, scope: RoleScope, progress: FollowerProgress) {
         let stored = self.progress.entry(scope).or_default();
-        if stored.state != FollowerState::Diverged || stored.follower != progress.follower {
+        if stored.sequence <= progress.sequence || stored.follower != progress.follower {
             *stored = progress;
         }
     }

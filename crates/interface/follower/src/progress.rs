@@ -116,10 +116,12 @@ impl<Api: CollectionApi, Store: CheckpointStore> Session<'_, Api, Store> {
     fn update_progress(&self) -> FollowerProgress {
         let state = &mut *self.state.borrow_mut();
         let confirmed_time = state.iter_confirmations().map(|confirmation| confirmation.start_time).min();
+        state.report_count += 1;
         let checkpoint = &mut state.checkpoint;
         checkpoint.replicated_until = confirmed_time.or(checkpoint.replicated_until);
         FollowerProgress {
             follower: self.id.clone(),
+            sequence: state.report_count,
             state: match checkpoint.replicated_until {
                 None => FollowerState::Copying,
                 Some(_) if checkpoint.shards.values().any(|shard| shard.needs_comparison) => FollowerState::Comparing,

@@ -69,6 +69,7 @@ pub(crate) struct SharedState {
     /// The last complete read of each shard of `checkpoint` that has had one in this session.
     pub confirmations: BTreeMap<ShardId, Confirmation>,
     pub passed_demotion: Option<String>,
+    pub report_count: u64,
 }
 
 pub(crate) struct Session<'a, Api, Store> {
