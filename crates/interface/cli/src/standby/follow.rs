@@ -1,21 +1,21 @@
 //! `raftsearch follow`.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::io::{ErrorKind, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use raftsearch_client::Client;
-use raftsearch_follower::{Checkpoint, CheckpointStore, Follower, Pace};
+use raftsearch_follower::{Follower, Pace};
 use raftsearch_runtime::Runtime;
 use tracing::Instrument;
 
 use super::api::RemoteCollection;
+use super::checkpoint_file::{CheckpointFile, CollectionStore};
 use super::metadata::{copy_aliases, copy_keys, ignore_forbidden};
 use super::{SourceArguments, describe_scope, select_collections};
 use crate::connection::ConnectionArguments;
@@ -47,49 +47,6 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
-/// The checkpoints of all collections, by name.
-struct CheckpointFile {
-    path: PathBuf,
-    checkpoints: RefCell<BTreeMap<String, Checkpoint>>,
-    write_lock: futures::lock::Mutex<()>,
-}
-
-impl CheckpointFile {
-    fn open(path: &Path) -> Result<Self> {
-        let checkpoints = match std::fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
-            bytes => serde_json::from_slice(&bytes?).context("it is no checkpoint of `follow`")?,
-        };
-        Ok(Self { path: std::path::absolute(path)?, checkpoints: checkpoints.into(), write_lock: Default::default() })
-    }
-}
-
-/// The part of the file that belongs to the collection `name`.
-struct CollectionStore<'a> {
-    file: &'a CheckpointFile,
-    name: &'a str,
-}
-
-impl CheckpointStore for CollectionStore<'_> {
-    async fn save_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
-        let Self { file, name } = *self;
-        file.checkpoints.borrow_mut().insert(name.to_owned(), checkpoint.clone());
-        let _exclusion = file.write_lock.lock().await;
-        let (bytes, path) = (serde_json::to_vec(&*file.checkpoints.borrow())?, file.path.clone());
-        let result = tokio::task::spawn_blocking(move || replace_file(&path, &bytes)).await?;
-        result.with_context(|| format!("cannot write {}", file.path.display()))
-    }
-}
-
-fn replace_file(path: &Path, bytes: &[u8]) -> std::io::Result<()> {
-    let directory = path.with_file_name("");
-    let mut file = tempfile::Builder::new().prefix(".partial-checkpoint-").tempfile_in(&directory)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    std::fs::File::open(directory)?.sync_all()
-}
-
 pub async fn run(arguments: Arguments) -> Result<()> {
     initialize_logging(arguments.log_format);
     let mut signals = StopSignals::install()?;
@@ -108,7 +65,7 @@ async fn follow_collections(
     arguments: &Arguments,
     source: &Client,
     target: &Client,
-    file: &CheckpointFile,
+    file: &Arc<CheckpointFile>,
 ) -> Result<()> {
     let (runtime, tenant) = (&raftsearch_runtime::system::create_runtime(), arguments.tenant.as_deref());
     let follow_collection = async |name: String| {
@@ -121,7 +78,7 @@ async fn follow_collections(
             store: &CollectionStore { file, name: &name },
             pace: Pace::default(),
         };
-        let checkpoint = file.checkpoints.borrow().get(&name).cloned().unwrap_or_default();
+        let checkpoint = file.checkpoints.lock().get(&name).cloned().unwrap_or_default();
         let subject = describe_scope(&name, tenant);
         tracing::info!("following {subject}");
         let result = follower.run(checkpoint).instrument(tracing::info_span!("follow", collection = name)).await;
@@ -183,7 +140,7 @@ async fn follow_metadata(
     loop {
         tokio::time::sleep(DISCOVERY_INTERVAL).await;
         let list_current_names = || {
-            let checkpoints = file.checkpoints.borrow();
+            let checkpoints = file.checkpoints.lock();
             let current = checkpoints.iter().filter(|(_, it)| it.get_replicated_until() >= Some(last_round_time));
             Vec::from_iter(current.map(|(name, _)| name.clone()))
         };
@@ -223,7 +180,7 @@ async fn list_followed_names(
     let mut names = select_collections(source, &arguments.collections).await?;
     if arguments.collections.is_empty() {
         let existing_names = target.list_collections().await?;
-        names.extend(existing_names.into_iter().filter(|name| file.checkpoints.borrow().contains_key(name)));
+        names.extend(existing_names.into_iter().filter(|name| file.checkpoints.lock().contains_key(name)));
     }
     Ok(names)
 }

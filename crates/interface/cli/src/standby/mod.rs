@@ -1,6 +1,7 @@
 //! `raftsearch demote`, `follow` and `promote`.
 
 mod api;
+mod checkpoint_file;
 pub mod follow;
 mod metadata;
 pub mod promote;
