@@ -70,9 +70,46 @@ if the layouts differ. Every unusual event ends the **session**: all tasks are d
 | A later write has the index of one that the standby has lost, and replaces its token | One token is kept for each leadership |
 | The source is dropped and created again, and its empty synonyms, aliases or keys are copied | Synonyms are written only after a check of the history. Aliases and keys need progress since their last round |
 | A delayed report of `copying` replaces a later one, and the promotion is refused. I had taken that for harmless, until seed 100876 failed | Reports have a sequence number |
+| The follower reports its first `replicated_until`, dies before it saves that, and then loses its source. Its next report has none, so a forced promotion is refused. By my reading, that was seed 101611 | The checkpoint is saved before each report |
+| The write of a checkpoint outlives its session, and replaces a later one | The writing thread holds the lock |
 | A purge returns just before a planned promotion | The follower repeats it after the promotion, before it exits |
 | A key is revoked after a fail-over, and works again after the fail-back, where it is no imported key | An export marks keys as an import does, and a follower revokes every marked key that its source lacks |
 | `promote --from` names the wrong cluster, or is repeated days later | Keys and aliases are copied only by the run that has seen the follower pass its demotion |
+
+## Checks
+
+The simulator's `--follow` runs either demotions under delayed writes, or a follower between two collections of one cluster. Five faults were planted, one at a time, and run with `--combine --follow` from seed 5000 on.
+
+| Planted fault | First failure |
+|---|---|
+| Shards ignore the role index | Seed 11 of 200 |
+| A comparison repairs nothing | Seed 8 |
+| A lost history counts as a reindex | Seed 25 |
+| Each attempt of a bulk request has a new key | Seed 166, the only one of 200 |
+| Pages keep the deletions of documents that exist again | None of 200. The state is wrong only between two pages after a crash. `tests/test_shard_changes.py` has the case |
+
+Both collections share their cluster's faults, so the simulator loses a source only by a drop. Rollbacks of one cluster are in `tests/test_standby.py`. No simulator run has aliases, synonyms or keys that change, and no test has a slow link between the clusters.
+
+## Measurements
+
+`benchmarks/standby.py` ran two clusters of three nodes with 512 shards and 64 dimensions, on loopback and in memory. The build had no LTO, and its 16 cores were shared with compilers, at a load average of 55 to 146.
+The writer offered 6,000 writes/s, in bulk requests of 60 or 120 lines. Each run measured the lag twice.
+
+| Documents, and seconds of writes | 50,000, 12 | 150,000, 15 | 500,000, 30 |
+|---|---|---|---|
+| Acknowledged writes/s | 6,030, 6,010 | 6,008, 5,992 | 3,528, 3,118 |
+| Lag, p50 in seconds | 0.80, 0.77 | 0.87, 0.97 | 1.34, 1.27 |
+| Lag, p99 in seconds | 1.33, 1.23 | 1.27, 1.34 | 5.82, 4.87 |
+| First copy, documents/s | 21,235 | 33,459 | 39,504 |
+| The load of the source by `bench`, documents/s | 59,679 | 51,466 | 41,877 |
+| Planned promotion, which lost no write | 0.84 s | 0.96 s | 1.22 s |
+| Forced promotion, and the age of the printed time at the loss | 0.09 s, 0.73 s | 0.20 s, 0.56 s | 0.37 s, 4.91 s |
+| Comparison of equal collections | 124,160 in 3.0 s | 241,560 in 3.6 s | 617,600 in 5.1 s |
+
+The last run missed the target of 3 s. The machine was at its busiest, and the source did not take the offered rate either, but I have not shown that this was the cause. The first copy is far from its target of 110,000 documents/s.
+The cost of roles to a collection without any was not measured. By the code, its entries are unchanged, and each search or written line tests an empty map.
+
+Each followed collection costs the standby two metadata entries per second, and each comparison holds the keys and hashes of one shard in memory. Hundreds of collections have not been tried.
 
 ## The trash, which is not built
 

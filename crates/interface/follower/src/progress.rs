@@ -99,8 +99,9 @@ impl<Api: CollectionApi, Store: CheckpointStore> Session<'_, Api, Store> {
     pub async fn report_progress(&self) -> StepResult {
         let progress = self.update_progress();
         let reported_demotion = progress.passed_demotion.clone();
-        self.follower.standby.report_progress(progress).await.map_err(Failure::from_standby)?;
+        // A restart without the source reports the checkpoint's times, which must not be earlier than these.
         self.save_checkpoint().await?;
+        self.follower.standby.report_progress(progress).await.map_err(Failure::from_standby)?;
         self.wait_until_due(1, |state| state.passed_demotion != reported_demotion).await;
         Ok(())
     }
