@@ -99,8 +99,9 @@ impl<Api: CollectionApi, Store: CheckpointStore> Session<'_, Api, Store> {
     pub async fn report_progress(&self) -> StepResult {
         let progress = self.update_progress();
         let reported_demotion = progress.passed_demotion.clone();
-        self.follower.standby.report_progress(progress).await.map_err(Failure::from_standby)?;
+        // A restart without the source reports the checkpoint's times, which must not be earlier than these.
         self.save_checkpoint().await?;
+        self.follower.standby.report_progress(progress).await.map_err(Failure::from_standby)?;
         self.wait_until_due(1, |state| state.passed_demotion != reported_demotion).await;
         Ok(())
     }
@@ -116,10 +117,12 @@ impl<Api: CollectionApi, Store: CheckpointStore> Session<'_, Api, Store> {
     fn update_progress(&self) -> FollowerProgress {
         let state = &mut *self.state.borrow_mut();
         let confirmed_time = state.iter_confirmations().map(|confirmation| confirmation.start_time).min();
+        state.report_count += 1;
         let checkpoint = &mut state.checkpoint;
         checkpoint.replicated_until = confirmed_time.or(checkpoint.replicated_until);
         FollowerProgress {
             follower: self.id.clone(),
+            sequence: state.report_count,
             state: match checkpoint.replicated_until {
                 None => FollowerState::Copying,
                 Some(_) if checkpoint.shards.values().any(|shard| shard.needs_comparison) => FollowerState::Comparing,
