@@ -1,11 +1,12 @@
 //! Keyword searches through the tenants' indexes, compared with searches of the segments.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use raftsearch_analyzer::Analyzer;
 use raftsearch_index::{Extension, Query, RankingOptions, SearchPlan, View};
 use raftsearch_model::{FieldWeights, Metric, ShardId, Syntax, TextOptions};
-use raftsearch_runtime::MemoryUse;
+use raftsearch_runtime::{JobLimits, MemoryUse};
 use raftsearch_textquery::TextQuery;
 use rand::Rng;
 
@@ -64,6 +65,38 @@ fn keyword_searches_equal_those_of_the_segments_without_some_parts() {
             check_searches(&mut node, views, 30);
         }
     }
+}
+
+#[test]
+fn interrupted_keyword_search_changes_no_later_one() {
+    let (mut node, mut interruption_count) = (Node::create_with_text(9, Metric::Cosine, 0.0, 1 << 30, true), 0);
+    node.run_maintenance(4);
+    for _ in 0..60 {
+        node.apply_writes(5);
+        let (query, pinned_views, mut time_slice_ns) = (draw_query(&mut node), node.pin_views(), 0);
+        let (shards, views): (Vec<_>, Vec<&View>) = pinned_views.iter().map(|(shard, view)| (*shard, &**view)).unzip();
+        let actual = loop {
+            let limits = JobLimits { time_slice: Some(Duration::from_nanos(time_slice_ns)), ..JobLimits::default() };
+            let search = || node.combined.search_views(&shards, &views, &query, |_| true);
+            match node.host.runtime.run_interruptible(limits, search) {
+                Ok(result) => break result.unwrap().unwrap(),
+                Err(_) => interruption_count += 1,
+            }
+            time_slice_ns += 50 + time_slice_ns / 8;
+        };
+        assert!(actual == SearchPlan::new(&views, &query).unwrap().execute().unwrap(), "{query:?}");
+    }
+    assert!(interruption_count > 600, "only {interruption_count} searches were interrupted");
+}
+
+#[test]
+fn keywords_take_no_memory_that_vectors_need() {
+    // The vectors of the first tenant fit one build, but not together with its keywords.
+    let mut node = Node::create_with_text(10, Metric::Cosine, 0.0, 32 << 20, true);
+    node.run_maintenance(5);
+    assert_eq!(node.combined.get_tenant_index_status(), (8590, false));
+    let views = node.pin_views();
+    check_searches(&mut node, &views, 30);
 }
 
 #[test]
