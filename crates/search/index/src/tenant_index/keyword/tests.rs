@@ -144,5 +144,5 @@ fn first_ranking_of_a_thread_looks_up_many_selected_rows() {
         (index.open_reader().unwrap(), Bm25::new(&corpus.draw_statistics(&mut StdRng::seed_from_u64(0), &[0])));
     let selection = RowSelection { mask: Some(&mask), ranked_mask: &[], is_restricted: true, test_offsets: None };
     let lists = reader.read_lists(&reader.find_references(&[get_term_hash(0)]));
-    assert_eq!(lists.rank_rows(InstructionSet::detect(), &bm25, selection, 1).iterate_rows().len(), 600);
+    assert_eq!(lists.rank_rows(InstructionSet::detect(), &bm25, selection, 3).iterate_rows().len(), 600);
 }
