@@ -45,7 +45,14 @@ time, each on its own core. Single runs differ by up to 25%. The sums of all sco
 | `87ef19e8` | 23.6 | 36.1 | 54.3 | 99.6 | 49.6 |
 | Index | 21.7 | 28.1 | 36.3 | 60.4 | 35.0 |
 
-About 12 µs of each cell of the second table locate the tenant in 17 views and compute its masks, which this index does not change. **The keywords alone miss the
+| The same after 40,000 writes, both builds on the same two cores | From 100 rows | 1,000 | 10,000 | 100,000 | All |
+|---|--:|--:|--:|--:|--:|
+| `87ef19e8` | 37.5 | 59.8 | 96.9 | 178.5 | 86.3 |
+| Index, with the recent rows in the combined index | 28.1 | 38.6 | 50.6 | 81.2 | 47.5 |
+
+Without the combined index, the two builds took 59 and 77 µs, and in a second round 59 and 88. In one run on different cores, with the index under a profiler, they were level.
+
+About 12 µs of each cell of these two tables locate the tenant in 17 views and compute its masks, which this index does not change. **The keywords alone miss the
 aim of a third** on generated text, and reach it on two of the three real sets.
 
 ## What each change gained
@@ -70,6 +77,7 @@ about 50 instructions, and the shared cores ran about 1.3 per cycle. The profile
 | Bands must be visited by descending bound, as in the prototype | In their stored order, 3,290 postings are admitted; with the final threshold known from the start, 3,340. The stored order is sequential, and needs no sort |
 | Lookups wait for memory, so scalar code suffices | They took 20 to 30 ns even in small tenants |
 | Only the next list matters for the choice between lookups and sums | On BANKING77, lookups rose from 5,500 to 26,000 per search, and the time by 60% |
+| Random tests cover the buffers | They reused one thread, whose buffers had grown. A thread's first search with a selective filter could panic, which only reading the code showed |
 | The smallest tenants gain most | Under 100 rows, the index took 23 µs and the segments 19, at 700 bytes per row. Such tenants get no keyword index. Up to 1,000 rows, locating 17 shards' rows takes more than the ranking |
 
 ## Memory
