@@ -78,6 +78,7 @@ impl Group {
         let is_current = commit.term == term && commit_index >= commit.index;
         if is_current {
             self.confirm_log_is_current(context);
+            self.record_current_leader(context);
             self.rollback_guard.record_complete_log(context.tick, self.raft.raft_log.last_index(), &self.handle);
         }
         // A snapshot may have covered the refused entries, so that no later append ends the refusal.
@@ -137,7 +138,7 @@ impl Group {
 
     /// Halts the group if `commit`, which `peer` has committed, contradicts the local committed log. Only the use of a
     /// rolled-back disk that no peer could detect in time leads there.
-    fn halt_if_diverged(&mut self, context: &mut Context, peer: &GroupMember, commit: Position) -> bool {
+    pub(super) fn halt_if_diverged(&mut self, context: &mut Context, peer: &GroupMember, commit: Position) -> bool {
         let own = self.get_commit_position();
         let has_diverged = if commit.index >= own.index {
             commit.term < own.term || (commit.index == own.index && commit.term != own.term)

@@ -427,8 +427,17 @@ fn search_during_slow_replay(replay_duration: Duration) {
 #[test]
 fn long_replay_of_the_metadata_fails_only_searches_that_depend_on_it() {
     run_scenario(0..2, (1, 3), async |harness| {
-        let member = set_synonyms_after_checkpoint(harness).await;
-        restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
+        // A checkpoint that follows the synonyms leaves nothing to replay, so the set-up is then repeated.
+        let member = loop {
+            let member = set_synonyms_after_checkpoint(harness).await;
+            let applied_index = get_metadata_replica(&member).get_applied_index();
+            restart_with_slow_replay(harness, &member, Duration::from_secs(8)).await;
+            let replica = harness.cluster.get_multiraft(member.id).and_then(|it| it.get_replica(GroupId::METADATA));
+            if replica.is_none_or(|replica| replica.get_applied_index() < applied_index) {
+                break member;
+            }
+            harness.converge().await;
+        };
         let listing = SearchRequest { text: None, timeout: TIMEOUT, ..create_search(Consistency::Linearizable) };
         assert_eq!(list_ids(&harness.find_hits(&member, listing).await), [0]);
         let error = search_synonym(&member, Duration::from_secs(1)).await.unwrap_err();
