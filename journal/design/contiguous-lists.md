@@ -76,12 +76,15 @@ That busy machine's disk served 20,000 to 40,000 reads per second, at 0.5 ms for
 3 of 83,592 searches failed, all in a minute with a p99 of 709 ms, and the other minutes had up to 205 ms. No answer was wrong in any run.
 
 Three replicas of 80,000 tickets, each under 512 MiB and with the page cache, failed none of 5,492 searches at 80/s through a kill, a restart and a replacement.
+A rolling upgrade from 0.5.0 with such data failed no search and gave no wrong answer; it refused 2,792 edits beside an import.
 
 In memory, a vector search of MiniLM or MPNet in contiguous lists took about 10% longer than in those of version 5, and one of `growth` as long. The loop that gathers the lists' scores was split after that, and not timed again.
 
 ## What remains
 
-- Small segments. Under 1 GiB, the p99 is three times as high. The cause of the refused edits was not traced.
+- Small segments. Under 1 GiB, the p99 is three times as high.
+- Refused edits under a small limit, whose cause was not traced. Seals probably wait for the memory of a merge. One run of each version, at once and under 512 MiB, offered 300 edits/s beside an import:
+  0.5.0 refused 3,745, and this version 381. But its load of 70,000 tickets was 18% slower, and its slowest bulk request took 19 s instead of 3.6.
 - The target's large tenants have 18 times these tickets, in several shards. Neither they, three replicas at the full traffic, twice that traffic nor 10 minutes on an idle machine were measured.
 - A start under a much lower limit divided one segment of about 1 GiB into 240 files of 4 MiB, and only then began to merge them.
 - A search of `exact` still reads its vectors one at a time.
