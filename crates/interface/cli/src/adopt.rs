@@ -20,11 +20,11 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { data_dir, address }: Arguments) -> Result<()> {
-    let location = address.as_ref().map_or("its recorded address", String::as_str).to_owned();
-    let node = adopt_directory(&create_runtime(), &data_dir, address)?;
+    let node = adopt_directory(&create_runtime(), &data_dir, address.as_deref())?;
+    let address = address.as_deref().unwrap_or("its recorded address");
     let node = node.map_or("the node that starts on it".to_owned(), |id| format!("node {id}"));
     Ok(print_line(format_args!(
-        "{} is now the data directory of {node} at {location}. Start the node, and never its original again.",
+        "{} is now the data directory of {node} at {address}. Start the node, and never its original again.",
         data_dir.display()
     ))?)
 }

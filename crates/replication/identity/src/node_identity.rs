@@ -19,6 +19,9 @@ use crate::directory::{DirectoryLock, format_cluster_suffix, list_quarantines};
 use crate::state::State;
 use crate::{BootstrapRecord, DiskId, Log, WATERMARK_BYTES};
 
+/// A watermark begins with the boot id of its sender, and ends with that of its recipient.
+const BOOT_ID_BYTES: usize = size_of::<crate::history::BootId>();
+
 /// A member of a cluster that may take part in Raft. Its disk id and bootstrap record never change. Cloning is cheap.
 #[derive(Clone)]
 pub struct NodeIdentity {
@@ -108,6 +111,17 @@ impl NodeIdentity {
     /// Returns whether the quarantine at `path` is known to hold data of this cluster.
     pub fn is_own_quarantine(&self, path: &Path) -> bool {
         path.to_string_lossy().ends_with(&format_cluster_suffix(&self.bootstrap_record))
+    }
+
+    /// Returns whether the disk has started on copied or moved files since [`Self::forget_copied_files`]. If its peers have
+    /// too, none of them can tell whether the cluster had gone on after the copy.
+    pub fn has_copied_files(&self) -> bool {
+        self.boot.state.lock().identity.has_copied_files
+    }
+
+    /// Ends [`Self::has_copied_files`], and saves that in the background.
+    pub fn forget_copied_files(&self) {
+        self.update_peers(|state| (state.identity.has_copied_files, state.revision) = (false, state.revision + 1));
     }
 
     /// Returns the cluster's bootstrap record.
@@ -282,4 +296,14 @@ impl NodeIdentity {
         self.log.wait_until_released().await;
         self.lock.lock().take();
     }
+}
+
+/// Returns whether one process has created both watermarks.
+pub fn has_same_sender(left: &[u8; WATERMARK_BYTES], right: &[u8; WATERMARK_BYTES]) -> bool {
+    left[..BOOT_ID_BYTES] == right[..BOOT_ID_BYTES]
+}
+
+/// Returns whether the watermark `outgoing` is meant for the process that has created `incoming`.
+pub fn is_addressed_to_sender(outgoing: &[u8; WATERMARK_BYTES], incoming: &[u8; WATERMARK_BYTES]) -> bool {
+    outgoing[WATERMARK_BYTES - BOOT_ID_BYTES..] == incoming[..BOOT_ID_BYTES]
 }

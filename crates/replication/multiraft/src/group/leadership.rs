@@ -34,6 +34,8 @@ pub(super) struct Follower {
     pub rejection_count: u32,
     /// Whether entries for it are being read from the WAL.
     pub is_reading: bool,
+    /// The highest count of processes in a [probe](super::restarted_voters) that it has answered.
+    pub confirmed_process_count: u64,
 }
 
 impl Follower {
@@ -48,6 +50,7 @@ impl Follower {
             stalled_count: 0,
             rejection_count: 0,
             is_reading: false,
+            confirmed_process_count: 0,
         }
     }
 
@@ -68,14 +71,18 @@ pub(super) struct Leadership {
     pub next_read_context: u64,
     /// An entry that was appended after the current configuration took effect.
     pub configuration_barrier: Option<LogIndex>,
+    /// See [`Group::has_jump`].
+    pub has_jump: bool,
     /// The commit index at the previous tick.
     previous_commit_index: LogIndex,
     transfer_tick: Option<u64>,
+    /// Since when it has [probed](super::restarted_voters) because of a restarted voter.
+    pub probe_tick: Option<u64>,
 }
 
 impl Leadership {
     /// `first` is the empty entry with which the term begins.
-    pub fn new(first: Position, configuration: &Configuration, leader: ReplicaId, tick: u64) -> Self {
+    pub fn new(first: Position, configuration: &Configuration, leader: ReplicaId, tick: u64, has_jump: bool) -> Self {
         let mut leadership = Self {
             term: first.term,
             followers: Vec::new(),
@@ -83,8 +90,10 @@ impl Leadership {
             reads: VecDeque::new(),
             next_read_context: 0,
             configuration_barrier: Some(first.index),
+            has_jump,
             previous_commit_index: 0,
             transfer_tick: None,
+            probe_tick: None,
         };
         leadership.update_followers(configuration, leader, tick);
         leadership
@@ -117,6 +126,11 @@ impl Group {
         leadership.followers.iter_mut().find(|follower| follower.member.replica == replica)
     }
 
+    /// Returns whether this replica leads a log that ends with a jump.
+    pub(super) fn awaits_jump(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.has_jump)
+    }
+
     /// Returns whether `replica` responds, is ready, and has the entries that were committed one tick ago.
     pub(super) fn is_caught_up(&self, context: &Context, replica: ReplicaId) -> bool {
         let Some(leadership) = &self.leadership else { return false };
@@ -139,7 +153,10 @@ impl Group {
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
-        if self.resign_if_commit_is_stalled(context) || self.resign_if_entries_are_refused(context) {
+        if self.probe_for_restarted_voters(context)
+            || self.resign_if_commit_is_stalled(context)
+            || self.resign_if_entries_are_refused(context)
+        {
             return;
         }
         let Some(leadership) = &self.leadership else { return };
@@ -157,10 +174,10 @@ impl Group {
             self.raft.bcast_heartbeat();
         }
         self.send_heartbeats(context);
-        if transfer_age > 2 * context.quorum_ticks {
+        if transfer_age > 2 * context.quorum_ticks && !self.awaits_jump() {
             self.transfer_if_misplaced(context);
         }
-        if self.raft.lead_transferee.is_none() {
+        if self.raft.lead_transferee.is_none() && !self.awaits_jump() {
             self.confirm_configuration();
             self.propose_next_configuration(context);
         }

@@ -179,6 +179,8 @@ impl TenantLists {
             rows,
             compute_mean_list_rows(row_count).max(MIN_MEAN_LIST_ROWS),
             has_biases,
+            // The blocks are in jagged diagonal order.
+            false,
             #[inline(always)]
             |index, location, lane, offset| {
                 let block_start = location.block as usize * SIGN_BLOCK_ROWS;
