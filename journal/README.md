@@ -24,8 +24,10 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Clients and import](design/clients-and-import.md)
 - [No cold start](design/cold-start.md)
 - [One index over many small shards](design/combined-index.md)
+- [Concurrent checks](design/concurrent-checks.md)
 - [Congestion and floods](design/congestion.md)
 - [The console's stale state](design/console.md)
+- [Contiguous lists on disk](design/contiguous-lists.md)
 - [The fixed cost of an asked node](design/cost-per-node.md)
 - [The builds of single writes](design/deferred-merges.md)
 - [Deletions and patches beside immutable rows](design/deletions-and-patches.md)
@@ -35,12 +37,14 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [The executor](design/executor.md)
 - [External versions, appends and list edits](design/external-versions.md)
 - [Heartbeats and the failure detector](design/failure-detector.md)
-- [Fair queuing against request counts and budgets](design/fair-queuing.md)
+- [One fair queue](design/fair-queuing.md)
 - [The fault test and the history checker](design/fault-test.md)
 - [Damage with one or two replicas](design/few-replicas.md)
 - [Version 4 tags its metadata](design/format-version-4.md)
 - [Version 5 keeps the segments of version 4](design/format-version-5.md)
+- [Version 6, and the end of version 4](design/format-version-6.md)
 - [Grouping by a metadata key](design/grouping.md)
+- [The workload `growth`](design/growth-workload.md)
 - [Health, readiness and the node's surroundings](design/health-and-readiness.md)
 - [Replica choice and hedging](design/hedging.md)
 - [Keys that hide fields](design/hidden-fields.md)
@@ -49,6 +53,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Importing real exports](design/import-formats.md)
 - [Index format: one inverted index per tenant](design/index-format.md)
 - [The backup action, erased tenants and admin key rotation](design/key-rotation-and-erasure.md)
+- [The keywords of a tenant's index](design/keyword-bands.md)
 - [One scorer for all keyword searches](design/keyword-engine.md)
 - [Keyword search and planning: toward the roofline](design/keyword-search.md)
 - [A language per document](design/languages.md)
@@ -68,16 +73,19 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Placement](design/placement.md)
 - [One home for each subject of the process tests](design/process-test-homes.md)
 - [The Raft library and its driver](design/raft-library.md)
+- [Ranking documents by estimates](design/rank-by-estimates.md)
 - [The read protocol](design/read-protocol.md)
 - [Online reindexing](design/reindex.md)
 - [Comparing replicas continuously](design/replica-comparison.md)
 - [Rolling upgrades](design/rolling-upgrades.md)
 - [Deletions that destroy only what was meant](design/safe-deletions.md)
 - [Seals and merges](design/seals-and-merges.md)
+- [Search batches](design/search-batches.md)
 - [Search from disk: batches that bypass the cache, and re-ranking from 2-bit codes](design/search-from-disk.md)
 - [Stopping searches, and releasing their views](design/search-interruption.md)
 - [The main job's search: CPU time and latency](design/search-latency.md)
 - [Phrases, prefixes, typing errors, weights, sorting and facets](design/search-options.md)
+- [The stages of every search](design/search-stages.md)
 - [Votes from a shared probe](design/shared-probe.md)
 - [Shared Raft rounds](design/shared-rounds.md)
 - [One search of a tenant and a shared tenant](design/shared-tenant.md)
@@ -86,8 +94,10 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [Admission of a split](design/split-admission.md)
 - [The handover from a parent to its children](design/split-handover.md)
 - [Removing the parent of a split](design/split-parent-removal.md)
+- [Standby](design/standby.md)
 - [Synonyms](design/synonyms.md)
 - [Tenant ranges](design/tenant-ranges.md)
+- [The vectors of a tenant's index](design/tenant-vectors.md)
 - [Time slots](design/time-slots.md)
 - [Timestamps, null and wide integers](design/timestamps.md)
 - [The peer transport](design/transport.md)
@@ -119,6 +129,7 @@ Runs of the whole system. The current figures are in the manual.
 - [The checks after the last fixes of format version 4](measurements/final-checks-of-version-4.md)
 - [Final checks of version 5](measurements/final-checks-of-version-5.md)
 - [The checks after the last fixes of format version 3](measurements/final-checks.md)
+- [Where the time goes at full size, in release 0.5.0](measurements/full-size-baseline-of-version-5.md)
 - [The index against its roofline at commit `57745fe`](measurements/index-measurements.md)
 - [The main job of version 4](measurements/main-job-of-version-4.md)
 - [Comparing with other systems](measurements/peer-comparison.md)
@@ -224,6 +235,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A continued restore succeeded without a collection that its first attempt could not create](bugs/continued-restore-omits-refused-collection.md)
 - [Statements of release 0.4.0 that contradicted each other](bugs/contradictions-of-release-4.md)
 - [Statements that contradicted each other](bugs/contradictions.md)
+- [A merge or an import reverts newer external versions](bugs/copies-revert-external-versions.md)
 - [`reembed_documents` exceeded a proxy's URL limit](bugs/copy-exceeds-url-limit.md)
 - [A copy from before the cluster grew served alone](bugs/copy-from-before-growth-serves-alone.md)
 - [After a crash, a node searched with the synonyms or weights that it had replaced (partly open)](bugs/crash-reverts-search-settings.md)
@@ -483,9 +495,10 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A multilingual hit had no highlight](bugs/multilingual-hit-without-highlight.md)
 - [One connection reset let a rolled-back voter outvote the running node that had the write](bugs/new-leader-ends-unanimity-wait.md)
 - [The replacement of a dead node took the other nodes' reserves](bugs/new-replicas-take-reserve.md)
+- [A node misjudges its container](bugs/node-misjudges-its-container.md)
 - [Noise in the loads moved replicas of a balanced cluster](bugs/noise-keeps-balancer-running.md)
 - [A search read `now` three times](bugs/now-read-several-times.md)
-- [A numeric `if_version` matches another write after a rollback (open)](bugs/numeric-if-version-after-rollback.md)
+- [A numeric `if_version` matched another write after a rollback](bugs/numeric-if-version-after-rollback.md)
 - [An `offset` page used the replicas of another search](bugs/offset-page-of-another-search.md)
 - [Hits of an approximate search can move between `offset` pages](bugs/offset-pages-move.md)
 - [One collection's error stopped the restore of all](bugs/one-collection-stops-restore.md)
@@ -499,7 +512,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [An open search outlived the rotation of its admin key](bugs/open-read-outlives-admin-key.md)
 - [A request that was open during a revocation still ran](bugs/open-request-outlives-revocation.md)
 - [A reindex of bulk-loaded documents took quadratic time](bugs/ordered-keys-cluster-in-hash-tables.md)
-- [The original of an adopted directory displaces its successor](bugs/original-displaces-adopted-successor.md)
+- [The original of an adopted directory displaced its successor](bugs/original-displaces-adopted-successor.md)
 - [The repair of two replicas kept an outdated one](bugs/outdated-survivor-of-two-replicas.md)
 - [A segment from a much larger disk made a node full early](bugs/oversized-segment-fills-reserve.md)
 - [Padded greetings delayed restarts on slow links](bugs/padded-greetings-saturate-link.md)
@@ -587,7 +600,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Health was red in a reindex without a fault](bugs/red-health-without-a-fault.md)
 - [`reembed_documents` accepted a cursor after its target was created again](bugs/reembedding-accepts-cursor-of-dropped-target.md)
 - [A repeated `reembed_documents` failed on documents with many chunk vectors](bugs/reembedding-exceeds-response-limit.md)
-- [Re-embedding skips a document that a rollback of its source has brought back (open)](bugs/reembedding-forgets-empty-target.md)
+- [Re-embedding skipped a document that a rollback of its source had brought back](bugs/reembedding-forgets-empty-target.md)
 - [`reembed_documents` reverted edits if its source was its target](bugs/reembedding-into-source-reverts-edits.md)
 - [A re-embedding did not notice that its target had lost external versions](bugs/reembedding-misses-lost-external-versions.md)
 - [A re-embedding got `invalid_token` instead of `CursorExpiredError`](bugs/reembedding-misses-lost-split.md)
@@ -619,6 +632,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [`reembed_documents` returned normally without having copied all documents](bugs/repeated-reembedding-skips-documents.md)
 - [Replaced replicas confirmed outdated synonyms and field weights](bugs/replaced-replicas-confirm-settings.md)
 - [A change to one replica removed the others before the remaining one had parity](bugs/replicas-removed-before-parity.md)
+- [Requests expose or keep what they were meant to hide or remove](bugs/requests-expose-private-data.md)
 - [Writes and document reads failed 0.4 s into a node's pause](bugs/requests-fail-in-short-pause.md)
 - [`operator: and` hid the document with the identifier](bugs/required-words-hide-identifier.md)
 - [A leader resigned before it could withdraw a write that full followers refused](bugs/resignation-defeats-withdrawal.md)
@@ -660,7 +674,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [A retired shard of a dropped collection acknowledged writes](bugs/retired-shard-acknowledges-after-drop.md)
 - [The retry of a creation describes the collection's later state](bugs/retried-creation-describes-later-state.md)
 - [A keyed retry applied again, or was denied, after its alias moved](bugs/retry-after-alias-move-denies-write.md)
-- [After a forced recovery, a retry through a moved alias applies twice (open)](bugs/retry-after-recovery-behind-alias.md)
+- [After a forced recovery, a retry through a moved alias applied twice](bugs/retry-after-recovery-behind-alias.md)
 - [A retry applied again after a forced recovery of a replaced shard](bugs/retry-after-recovery-of-replaced-shard.md)
 - [A merge's end that was retried across the rise to version 5 fenced no write](bugs/retry-after-version-rise-fences-no-write.md)
 - [A keyed retry writes purged text to the log again](bugs/retry-logs-purged-text.md)
@@ -687,6 +701,7 @@ The cause and the fix of each bug. The entries named `rule-*` end a whole kind o
 - [Small unrelated wrong answers](bugs/rule-single.md)
 - [The analyzer's guesses removed terms](bugs/rule-terms.md)
 - [One rule for the text of a deletion](bugs/rule-text.md)
+- [DIVERGENCE: logs that diverge in one term, and a paused leader](bugs/rule-unique-terms.md)
 - [A client sends its argument, or refuses it](bugs/rule-values.md)
 - [No client is served below cluster version 3](bugs/rule-versions.md)
 - [No timer overrides a running voter's log](bugs/rule-vote.md)
