@@ -65,9 +65,12 @@ impl NodeHealth {
 
     /// Decides on the exceptionally late calls of one message to `node`, which together search `share` of a collection.
     pub fn decide_hedge(&self, node: NodeId, share: f64, now: Instant) -> Hedge {
-        self.record_late_call(node, now);
+        let is_silent = self.is_silent(node, now);
+        if is_silent {
+            self.delays.record_stall(node, now);
+        }
         // A node that still answers is busy, and the other replicas probably are too.
-        let is_affordable = (self.is_silent(node, now) || self.try_repeat_work(share)) && self.try_acquire_hedge();
+        let is_affordable = (is_silent || self.try_repeat_work(share)) && self.try_acquire_hedge();
         if is_affordable { Hedge::Now } else { Hedge::NotBefore(now + MAX_HEDGE_DELAY / 2) }
     }
 }

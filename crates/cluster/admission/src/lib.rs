@@ -5,7 +5,7 @@
 //! - [`Throttle`] delays bulk writes and flooding tenants while they raise the latency of searches.
 //! - [`SearchExecutor`] shares the cores between tenants, and moves costly searches off the shared workers.
 //! - [`PageLimiter`] bounds the memory of the pages of documents that are being read.
-//! - [`NodeHealth`] and [`Penalty`] steer calls away from slow peers, and limit the hedges.
+//! - [`NodeDelays`] and [`Penalty`] steer calls away from slow peers and unavailable replicas. [`NodeHealth`] limits the hedges.
 //!
 //! Invariant: a decision changes only when and where a request runs, or refuses it before it has an effect.
 //!
@@ -15,6 +15,7 @@ mod budget;
 mod controller;
 mod executor;
 mod hedging;
+mod node_delays;
 mod node_health;
 mod page_limiter;
 mod penalty;
@@ -30,9 +31,10 @@ mod write_quotas;
 pub use controller::{Access, Bottleneck};
 pub use executor::{ExecutionError, SearchExecutor, StepKind, StepRunner};
 pub use hedging::{Hedge, StepProgress};
+pub use node_delays::{NodeDelays, NodeLoad, is_far_behind};
 pub use node_health::NodeHealth;
 pub use page_limiter::PageLimiter;
-pub use penalty::{Cause, Penalty};
+pub use penalty::Penalty;
 pub use requests::{Admission, Permit};
 pub use scheduler::SearchPermit;
 pub use tenant_latencies::{TenantLatencies, TenantLatency};

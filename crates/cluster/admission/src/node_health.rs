@@ -1,4 +1,4 @@
-//! Which nodes a search avoids, how long a call may take, and how many hedges are affordable.
+//! Which nodes are silent, how long a call may take, and how many hedges are affordable.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -6,21 +6,21 @@ use std::time::Duration;
 use raftsearch_model::NodeId;
 use raftsearch_runtime::{Instant, WorkBudget};
 
-use crate::penalty::{Cause, Penalty};
+use crate::NodeDelays;
 use crate::tuning::node_health::*;
 
 /// Times in nanoseconds. Concurrent updates may lose a sample, which does not bias a mean.
 #[derive(Default)]
 struct Observations {
-    penalty: Penalty,
     last_response: AtomicU64,
     /// The earliest start of the calls since the last response, or 0 if there was none.
     awaited_since: AtomicU64,
-    mean_latency: AtomicU64,
 }
 
 /// What this coordinator has observed of other nodes.
 pub struct NodeHealth {
+    /// Decides which nodes searches avoid.
+    pub delays: NodeDelays,
     nodes: Vec<Observations>,
     mean_latency_ns: AtomicU64,
     hedge_credits: WorkBudget,
@@ -33,6 +33,7 @@ impl Default for NodeHealth {
     fn default() -> Self {
         let nodes = std::iter::repeat_with(Observations::default).take(NODE_SLOT_COUNT).collect();
         Self {
+            delays: NodeDelays::default(),
             nodes,
             mean_latency_ns: AtomicU64::new(0),
             hedge_credits: WorkBudget::new(MAX_CREDITS),
@@ -45,16 +46,6 @@ impl Default for NodeHealth {
 impl NodeHealth {
     fn get_observations(&self, node: NodeId) -> &Observations {
         &self.nodes[node as usize % NODE_SLOT_COUNT]
-    }
-
-    /// Returns whether searches avoid `node` at `now`.
-    pub fn is_penalized(&self, node: NodeId, now: Instant) -> bool {
-        self.get_observations(node).penalty.is_active(now)
-    }
-
-    /// Makes searches avoid `node` for a short time.
-    pub fn penalize(&self, node: NodeId, now: Instant) {
-        self.get_observations(node).penalty.impose(Cause::Late, now);
     }
 
     /// Returns how much later than usual a call may answer if such calls take `usual_latency`.
@@ -72,26 +63,15 @@ impl NodeHealth {
         }
     }
 
-    /// Records the response of a remote node. The call's `allowance` does not count against that node.
-    pub fn record_response(&self, node: NodeId, sent_at: Instant, allowance: Duration, now: Instant) {
+    /// Records the response of a remote node.
+    pub fn record_response(&self, node: NodeId, sent_at: Instant, now: Instant) {
         let observations = self.get_observations(node);
         observations.last_response.store(now.as_nanos(), Relaxed);
         observations.awaited_since.store(0, Relaxed);
-        add_sample(&observations.mean_latency, now - (sent_at + allowance));
-        add_sample(&self.mean_latency_ns, now - sent_at);
+        let sum_ns = self.mean_latency_ns.load(Relaxed) * (LATENCY_SMOOTHING - 1);
+        let sample_ns = (now - sent_at).min(MAX_HEDGE_DELAY).as_nanos() as u64;
+        self.mean_latency_ns.store((sum_ns + sample_ns) / LATENCY_SMOOTHING, Relaxed);
         self.hedge_credits.deposit(1);
-    }
-
-    /// Records a late call, and penalizes its node if that has fallen silent or is slow throughout. One late call alone
-    /// means little: avoiding a node sends its shards to several others, which makes more calls late.
-    pub fn record_late_call(&self, node: NodeId, now: Instant) {
-        let observations = self.get_observations(node);
-        add_sample(&observations.mean_latency, MAX_HEDGE_DELAY);
-        let slow_latency =
-            (self.mean_latency_ns.load(Relaxed) * SLOW_LATENCY_FACTOR).max(MIN_FAULT_LATENCY.as_nanos() as u64);
-        if self.is_silent(node, now) || observations.mean_latency.load(Relaxed) > slow_latency {
-            self.penalize(node, now);
-        }
     }
 
     /// Whether `node` has answered no call for twice the hedge delay.
@@ -129,12 +109,7 @@ impl NodeHealth {
 
     /// Pays for one hedge, or returns false if the budget is used up.
     pub fn try_acquire_hedge(&self) -> bool {
-        self.try_acquire_hedges(1)
-    }
-
-    /// Pays for `count` hedges, or for none.
-    pub fn try_acquire_hedges(&self, count: usize) -> bool {
-        self.hedge_credits.try_withdraw(count as i64 * self.get_hedge_cost())
+        self.hedge_credits.try_withdraw(self.get_hedge_cost())
     }
 
     /// Pays for a further call of a hedge that has begun, if necessary with later credits.
@@ -147,11 +122,6 @@ impl NodeHealth {
     }
 }
 
-fn add_sample(mean_ns: &AtomicU64, latency: Duration) {
-    let sample = latency.min(MAX_HEDGE_DELAY).as_nanos() as u64;
-    mean_ns.store((mean_ns.load(Relaxed) * (LATENCY_SMOOTHING - 1) + sample) / LATENCY_SMOOTHING, Relaxed);
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -161,7 +131,7 @@ mod tests {
         let health = NodeHealth::default();
         assert_eq!(std::iter::repeat_with(|| health.try_acquire_hedge()).take_while(|&paid| paid).count(), 1000);
         for _ in 0..HEDGE_COST {
-            health.record_response(1, Instant::default(), Duration::ZERO, Instant::default());
+            health.record_response(1, Instant::default(), Instant::default());
         }
         assert!(health.try_acquire_hedge());
         assert!(!health.try_acquire_hedge());
@@ -170,28 +140,15 @@ mod tests {
     #[test]
     fn a_busy_cluster_affords_a_tenth_of_the_hedges() {
         let health = NodeHealth::default();
-        (0..200).for_each(|_| {
-            health.record_response(1, Instant::default(), Duration::ZERO, Instant::default() + MAX_HEDGE_DELAY)
-        });
+        (0..200).for_each(|_| health.record_response(1, Instant::default(), Instant::default() + MAX_HEDGE_DELAY));
         assert_eq!(std::iter::repeat_with(|| health.try_acquire_hedge()).take_while(|&paid| paid).count(), 100);
-    }
-
-    #[test]
-    fn late_call_penalizes_only_a_silent_or_slow_node() {
-        let (health, now) = (NodeHealth::default(), Instant::default() + Duration::from_secs(1));
-        let (responsive, silent, slow) = (1, 2, 3);
-        for node in [responsive, slow] {
-            health.record_response(node, now, Duration::ZERO, now);
-        }
-        [responsive, silent].into_iter().chain([slow; 30]).for_each(|node| health.record_late_call(node, now));
-        assert_eq!([responsive, silent, slow].map(|node| health.is_penalized(node, now)), [false, true, true]);
     }
 
     #[test]
     fn silence_counts_from_the_first_unanswered_call() {
         let get_instant = |milliseconds| Instant::default() + Duration::from_millis(milliseconds);
         let health = NodeHealth::default();
-        health.record_response(1, get_instant(100), Duration::ZERO, get_instant(100));
+        health.record_response(1, get_instant(100), get_instant(100));
         health.record_request(1, get_instant(500));
         assert!(!health.is_silent(1, get_instant(505)));
         health.record_request(1, get_instant(600));
@@ -199,32 +156,21 @@ mod tests {
     }
 
     #[test]
-    fn call_within_its_allowance_makes_its_node_neither_silent_nor_slow() {
+    fn call_within_its_allowance_does_not_make_its_node_silent() {
         let (health, mut now) = (NodeHealth::default(), Instant::default() + Duration::from_secs(1));
         let (large_node, small_node, latency) = (1, 2, Duration::from_millis(30));
         for _ in 0..100 {
-            (0..50).for_each(|_| health.record_response(small_node, now, Duration::ZERO, now));
+            (0..50).for_each(|_| health.record_response(small_node, now, now));
             let allowance = health.compute_allowance(latency);
             health.record_request(large_node, now + allowance);
             assert!(!health.is_silent(large_node, now + latency));
-            health.record_response(large_node, now, allowance, now + latency);
+            health.record_response(large_node, now, now + latency);
             now += latency;
         }
-        health.record_late_call(large_node, now);
-        assert!(!health.is_penalized(large_node, now));
 
         // A short call beside the long one reveals a stall as early as ever.
         health.record_request(large_node, now + health.compute_allowance(latency));
         health.record_request(large_node, now);
         assert!(health.is_silent(large_node, now + latency));
-    }
-
-    #[test]
-    fn penalty_applies_to_one_node_and_expires() {
-        let (health, start) = (NodeHealth::default(), Instant::from_nanos(1));
-        health.penalize(2, start);
-        assert!(health.is_penalized(2, start + Duration::from_millis(100)));
-        assert!(!health.is_penalized(3, start));
-        assert!(!health.is_penalized(2, start + Duration::from_millis(200)));
     }
 }

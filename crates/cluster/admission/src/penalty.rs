@@ -1,7 +1,7 @@
-//! How long searches avoid a node or a replica after a late or failed call.
+//! How long searches avoid replicas whose node is dead, or has said that they cannot serve.
 //!
-//! The searches that follow the end of a penalty are the probes, and are delayed if the fault lasts. So a penalty
-//! for a certain fault doubles whenever it is renewed soon after its end. See `journal/design/hedging.md`.
+//! The searches that follow the end of a penalty are delayed if the fault lasts. So a penalty doubles whenever it is
+//! renewed soon after its end. See `journal/design/hedging.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,16 +10,7 @@ use raftsearch_runtime::Instant;
 
 use crate::tuning::penalty::*;
 
-/// Why a penalty is imposed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Cause {
-    /// A call was late or failed. That happens to every node of an overloaded cluster, which needs them all.
-    Late,
-    /// The node is dead, or has said that it cannot serve.
-    Unavailable,
-}
-
-/// The period in which a node or a replica is avoided, in nanoseconds. Concurrent renewals may skip or repeat a doubling.
+/// The period in which replicas are avoided, in nanoseconds. Concurrent renewals may skip or repeat a doubling.
 #[derive(Default)]
 pub struct Penalty {
     end: AtomicU64,
@@ -38,11 +29,11 @@ impl Penalty {
     }
 
     /// Starts the penalty, unless it is active.
-    pub fn impose(&self, cause: Cause, now: Instant) {
+    pub fn impose(&self, now: Instant) {
         if self.is_active(now) {
             return;
         }
-        let is_recurrence = cause == Cause::Unavailable && now - self.get_end() <= RECURRENCE_INTERVAL;
+        let is_recurrence = now - self.get_end() <= RECURRENCE_INTERVAL;
         let doubled = Duration::from_nanos(if is_recurrence { self.duration.load(Relaxed) * 2 } else { 0 });
         let duration = doubled.clamp(FIRST_DURATION, MAX_DURATION);
         self.end.store((now + duration).as_nanos(), Relaxed);
@@ -59,13 +50,10 @@ mod tests {
         let penalty = Penalty::default();
         let durations = [0, 10, 10, 10, 10, 10, 300].map(|delay_ms| {
             let start = penalty.get_end() + Duration::from_millis(delay_ms);
-            penalty.impose(Cause::Unavailable, start);
-            penalty.impose(Cause::Unavailable, start + Duration::from_millis(100));
+            penalty.impose(start);
+            penalty.impose(start + Duration::from_millis(100));
             (penalty.get_end() - start).as_millis()
         });
         assert_eq!(durations, [200, 400, 800, 1600, 3200, 3200, 200]);
-        let start = penalty.get_end();
-        penalty.impose(Cause::Late, start);
-        assert_eq!(penalty.get_end() - start, FIRST_DURATION);
     }
 }

@@ -166,6 +166,26 @@ pub mod search_cost {
     pub const EXACT_DIMENSIONS_PER_UNIT: u64 = 2;
 }
 
+pub(crate) mod node_delays {
+    use super::Duration;
+
+    /// A node is slow if its delay exceeds this multiple of the usual one by the margin.
+    pub const SLOW_FACTOR: u32 = 2;
+    pub const SLOW_MARGIN: Duration = Duration::from_millis(10);
+    /// It is busy if its delay exceeds one and a half times the usual one by this.
+    pub const BUSY_MARGIN: Duration = Duration::from_millis(2);
+    /// The weight of a batch in the usual delay is one over this.
+    pub const SMOOTHING: u32 = 64;
+    /// An older observation is ignored. The owners of a zone of 30 nodes observe each peer every 120 ms.
+    pub const MAX_AGE: Duration = Duration::from_millis(200);
+    /// The delay of an avoided node is measured when it has this age. No reply within the timeout is a stall.
+    pub const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(10);
+    pub const MEASUREMENT_TIMEOUT: Duration = Duration::from_millis(150);
+    /// A node that finds more than the inverse of this share of its peers slow tells nobody.
+    pub const MAX_SHARED_DIVISOR: usize = 6;
+    pub use super::node_health::NODE_SLOT_COUNT as ENTRY_COUNT;
+}
+
 pub(crate) mod node_health {
     use super::Duration;
 
@@ -174,7 +194,7 @@ pub(crate) mod node_health {
     pub const MAX_HEDGE_DELAY: Duration = Duration::from_millis(40);
     /// A request is late after this multiple of the mean latency.
     pub const HEDGE_LATENCY_FACTOR: u64 = 2;
-    /// A node is not silent or slow by less than this.
+    /// A node is not silent by less than this.
     pub const MIN_FAULT_LATENCY: Duration = Duration::from_millis(10);
     /// The weight of a new sample in the mean latency is one over this.
     pub const LATENCY_SMOOTHING: u64 = 64;
@@ -193,8 +213,6 @@ pub(crate) mod node_health {
     /// has a larger budget than hedges, which cannot use it up.
     pub const RETRY_COST: i64 = 8;
     pub const MAX_RETRY_CREDITS: i64 = 500 * RETRY_COST;
-    /// A node whose mean latency is this multiple of the overall mean is persistently slow.
-    pub const SLOW_LATENCY_FACTOR: u64 = 3;
     /// Nodes whose ids are equal modulo this share their observations, which can only misdirect a request.
     pub const NODE_SLOT_COUNT: usize = 1024;
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
-use raftsearch_admission::{Cause, Penalty};
+use raftsearch_admission::Penalty;
 use raftsearch_model::{NodeId, ShardId};
 use raftsearch_routing::Span;
 use raftsearch_runtime::{HashMap, HashSet, Instant};
@@ -91,19 +91,13 @@ impl CollectionRoutes {
     }
 
     /// Keeps the next searches away from the replicas of `shards` on `node`, which may be down or recovering for minutes.
-    pub(crate) fn avoid_replicas(
-        &self,
-        node: NodeId,
-        shards: impl Iterator<Item = ShardId>,
-        cause: Cause,
-        now: Instant,
-    ) {
+    pub(crate) fn avoid_replicas(&self, node: NodeId, shards: impl Iterator<Item = ShardId>, now: Instant) {
         let mut preferences = self.cover.preferences.lock();
         let avoidance = preferences.avoidances.entry(node).or_default();
         let previous_count = avoidance.shards.len();
         avoidance.shards.extend(shards);
         if avoidance.shards.len() > previous_count {
-            avoidance.penalty.impose(cause, now);
+            avoidance.penalty.impose(now);
             self.rebuild_cover(&preferences);
         }
     }

@@ -12,6 +12,7 @@ mod bulk;
 mod changes;
 mod children;
 mod cover;
+mod delays;
 mod deleted_versions;
 mod deletion;
 mod export;
@@ -29,7 +30,6 @@ mod rounds;
 mod routes;
 mod search;
 mod shared_rounds;
-mod shares;
 mod slots;
 mod status;
 mod synonyms;
@@ -185,10 +185,5 @@ impl Coordinator {
     /// Returns the cluster version, which never falls. It costs one atomic load.
     pub fn get_cluster_version(&self) -> FormatVersion {
         self.cluster.get_version()
-    }
-
-    /// Returns whether `node` is alive and has no recent late or failed call.
-    fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
-        self.cluster.is_node_alive(node) && !self.health.is_penalized(node, now)
     }
 }

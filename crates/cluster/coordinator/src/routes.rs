@@ -20,7 +20,6 @@ use crate::leader::GroupRoute;
 use crate::probes::ProbeQueue;
 use crate::protocol::SplitRoute;
 use crate::shared_rounds::SharedRounds;
-use crate::shares::Shares;
 use crate::synonyms::CollectionSynonyms;
 
 /// The nodes of one Raft group.
@@ -60,7 +59,6 @@ pub struct CollectionRoutes {
     pub(crate) synonyms: CollectionSynonyms,
     pub(crate) shards: Arc<[Arc<ShardRoute>]>,
     pub(crate) cover: CoverCache,
-    pub(crate) shares: Shares,
     pub(crate) probes: ProbeQueue,
     /// The rounds that ask for the read indexes of all shards.
     pub(crate) read_index_rounds: SharedRounds<Vec<Option<LogIndex>>>,
@@ -97,7 +95,6 @@ impl CollectionRoutes {
             synonyms: CollectionSynonyms::default(),
             shards,
             cover: CoverCache::default(),
-            shares: Shares::default(),
             probes: ProbeQueue::default(),
             read_index_rounds: SharedRounds::default(),
             split_rounds: SharedRounds::default(),

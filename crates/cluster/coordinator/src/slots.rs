@@ -3,13 +3,15 @@
 //! The nodes of a zone share a *slot clock*. Each node advances its own to any later reading in a message, so all follow
 //! the fastest within a one-way delay. Clocks that disagree only make smaller batches.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
+use raftsearch_model::NodeId;
 use raftsearch_runtime::Instant;
 
+use crate::cover::Cover;
 use crate::quantile::Quantile;
 
 const SLOT_DURATION: Duration = Duration::from_millis(4);
@@ -21,22 +23,21 @@ const MAX_GRACE_TIME: Duration = Duration::from_millis(8);
 const MIN_OWNER_COUNT: usize = 12;
 /// Forwarding is a call itself, so a search of fewer nodes would save no frame, and only wait longer.
 const MIN_ASKED_NODE_COUNT: usize = 3;
-/// Slots start when a node gets this many search calls per second and a call takes this long. They end below half of either.
-const MIN_SEARCH_RATE: f64 = 2000.0;
-const MIN_ROUND_TRIP: Duration = Duration::from_millis(2);
-/// How often the two are examined.
-const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
-/// Slots start as soon as an interval has this many searches at a sufficient rate. Until then each search sends four
-/// times the frames, which can stall a network.
-const MIN_STARTING_SEARCH_COUNT: u64 = 100;
+/// A node coordinates its searches at once only while it receives at most this many search calls per second. A burst may
+/// exceed that by `MAX_CALL_CREDITS`, and a longer excess counts for up to `MAX_CALL_DEBT`, so that a stall does not end it.
+const MAX_DIRECT_CALL_RATE: f64 = 1000.0;
+const MAX_CALL_CREDITS: f64 = 32.0;
+const MAX_CALL_DEBT: f64 = 1000.0;
+/// An owner sends the searches that have missed their slots at most this often in one rotation of the owners.
+const LATE_ROUNDS_PER_ROTATION: u32 = 2;
 
 /// Whether a node forwards searches to the owners of time slots. Every node serves as an owner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum SlotMode {
-    /// While the zone is large, the network slow and the search rate high.
+    /// While the zone is large and the search rate high.
     #[default]
     Automatic,
-    /// Never.
+    /// Never. Nor does the node pass searches on while it is slow.
     Never,
     /// Always, also costly searches and to the nodes of all zones, so that a test with a few nodes reaches every path.
     Always,
@@ -53,18 +54,11 @@ impl TimeSlot {
     }
 }
 
-/// The searches whose requests an owner sends together.
-#[derive(Clone, Copy)]
-pub(crate) struct Batch {
-    pub slot: TimeSlot,
-    pub send_time: Instant,
-}
-
-/// The outcome of the last examination of the load.
-#[derive(Default)]
-struct Review {
-    time: Instant,
-    search_count: u64,
+/// A token bucket from which each search call to this node takes a credit.
+struct CallBudget {
+    credits: f64,
+    update_time: Instant,
+    call_count: u64,
 }
 
 pub(crate) struct TimeSlots {
@@ -72,14 +66,9 @@ pub(crate) struct TimeSlots {
     /// How far the slot clock is ahead of the monotonic clock.
     clock_offset_ns: AtomicU64,
     grace_time: Quantile,
-    /// When the searches that have missed their slot's frames are sent.
-    late_send_time_ns: AtomicU64,
-    /// The median latency of the calls that need no search, which is mostly the network's.
-    round_trip: Quantile,
-    review: Mutex<Review>,
-    /// An estimate of the zone's searches that have not called this node.
-    bypassing_search_count: AtomicU64,
-    is_active: AtomicBool,
+    /// When the last round of searches that have missed their slots is sent.
+    late_send_time: Mutex<Instant>,
+    call_budget: Mutex<CallBudget>,
     late_searches: Counter,
 }
 
@@ -89,11 +78,8 @@ impl TimeSlots {
             mode,
             clock_offset_ns: AtomicU64::new(0),
             grace_time: Quantile::new(LATE_FRACTION, MIN_GRACE_TIME, MAX_GRACE_TIME),
-            late_send_time_ns: AtomicU64::new(0),
-            round_trip: Quantile::new(0.5, MIN_ROUND_TRIP / 4, MIN_ROUND_TRIP * 4),
-            review: Mutex::default(),
-            bypassing_search_count: AtomicU64::new(0),
-            is_active: AtomicBool::new(false),
+            late_send_time: Mutex::default(),
+            call_budget: Mutex::new(CallBudget { credits: 0.0, update_time: Instant::default(), call_count: 0 }),
             late_searches: counter!("raftsearch_search_late_total"),
         }
     }
@@ -111,8 +97,9 @@ impl TimeSlots {
         TimeSlot(self.read_clock(now) / SLOT_DURATION.as_nanos() as u64)
     }
 
-    pub fn record_round_trip(&self, latency: Duration) {
-        self.round_trip.record_sample(latency > self.round_trip.get_estimate());
+    /// Returns the nodes that own the slots in turn.
+    pub fn select_owners<'a>(&self, cover: &'a Cover) -> &'a [NodeId] {
+        if self.mode == SlotMode::Always { &cover.nodes } else { &cover.zone_nodes }
     }
 
     /// Returns whether a search in a zone of `owner_count` nodes gains from slots. `count_asked_nodes` returns the nodes
@@ -130,37 +117,44 @@ impl TimeSlots {
         if self.mode != SlotMode::Automatic || owner_count < MIN_OWNER_COUNT {
             return self.mode == SlotMode::Always;
         }
-        if is_bypassed() {
-            self.bypassing_search_count.fetch_add(count_asked_nodes().min(owner_count) as u64, Relaxed);
-        }
-        if let Some(mut review) = self.review.try_lock() {
-            let search_count = count_calls() + self.bypassing_search_count.load(Relaxed);
-            let (new_count, elapsed) = (search_count - review.search_count, now - review.time);
-            let ratio = (new_count as f64 / elapsed.as_secs_f64() / MIN_SEARCH_RATE)
-                .min(self.round_trip.get_estimate().div_duration_f64(MIN_ROUND_TRIP));
-            if elapsed >= REVIEW_INTERVAL {
-                *review = Review { time: now, search_count };
-                self.is_active.store(ratio >= if self.is_active.load(Relaxed) { 0.5 } else { 1.0 }, Relaxed);
-            } else if new_count >= MIN_STARTING_SEARCH_COUNT && ratio >= 1.0 {
-                self.is_active.store(true, Relaxed);
-            }
-        }
-        self.is_active.load(Relaxed) && count_asked_nodes() >= MIN_ASKED_NODE_COUNT
+        let bypassing_count = if is_bypassed() { count_asked_nodes().min(owner_count) as u64 } else { 0 };
+        let mut budget = self.call_budget.lock();
+        let (call_count, elapsed) = (count_calls(), now - budget.update_time);
+        let new_count = call_count.saturating_sub(budget.call_count) + bypassing_count;
+        let credits = budget.credits + elapsed.as_secs_f64() * MAX_DIRECT_CALL_RATE - new_count as f64;
+        let update_time = now.max(budget.update_time);
+        *budget = CallBudget { credits: credits.clamp(-MAX_CALL_DEBT, MAX_CALL_CREDITS), update_time, call_count };
+        drop(budget);
+        credits < 0.0 && count_asked_nodes() >= MIN_ASKED_NODE_COUNT
     }
 
-    /// Returns the batch of a search that has reached the owner of `slot` at `now`.
-    pub fn schedule_search(&self, slot: TimeSlot, now: Instant) -> Batch {
+    /// Returns how long after `now` the round of `slot` leaves, which is 0 if it has left.
+    fn compute_wait(&self, slot: TimeSlot, now: Instant) -> Duration {
         let send_time = slot.get_end() + self.grace_time.get_estimate().as_nanos() as u64;
-        let wait = Duration::from_nanos(send_time.saturating_sub(self.read_clock(now)));
-        self.grace_time.record_sample(wait.is_zero());
+        Duration::from_nanos(send_time.saturating_sub(self.read_clock(now)))
+    }
+
+    /// Records that a forwarded search has reached the owner of `slot`. Returns whether it has missed its round, and would
+    /// probably reach that of another owner in time.
+    pub fn record_arrival(&self, slot: TimeSlot, now: Instant) -> bool {
+        let is_late = self.compute_wait(slot, now).is_zero();
+        self.grace_time.record_sample(is_late);
+        self.late_searches.increment(is_late.into());
+        is_late && self.grace_time.get_estimate() < MAX_GRACE_TIME
+    }
+
+    /// Returns when the first calls of a search of `slot` leave. `owner_count` nodes own the slots.
+    pub fn schedule_search(&self, slot: TimeSlot, owner_count: usize, now: Instant) -> Instant {
+        let wait = self.compute_wait(slot, now);
         if !wait.is_zero() {
-            return Batch { slot, send_time: now + wait };
+            return now + wait;
         }
-        self.late_searches.increment(1);
-        if self.late_send_time_ns.load(Relaxed) <= now.as_nanos() {
-            self.late_send_time_ns.store((now + SLOT_DURATION).as_nanos(), Relaxed);
+        let mut late_send_time = self.late_send_time.lock();
+        if *late_send_time <= now {
+            let interval = SLOT_DURATION * owner_count as u32 / LATE_ROUNDS_PER_ROTATION;
+            *late_send_time = (now + SLOT_DURATION).max(*late_send_time + interval);
         }
-        Batch { slot, send_time: Instant::from_nanos(self.late_send_time_ns.load(Relaxed)) }
+        *late_send_time
     }
 }
 
@@ -184,7 +178,6 @@ mod tests {
     /// The node has a search every 4 ms, and `calls_per_ms` calls.
     fn measure_start_delay(calls_per_ms: u64, is_bypassed: bool) -> Option<u64> {
         let slots = TimeSlots::new(SlotMode::Automatic);
-        (0..100).for_each(|_| slots.record_round_trip(2 * MIN_ROUND_TRIP));
         let should_forward = |&delay: &u64| {
             slots.should_forward(30, get_instant(60_000 + delay), || 30, || is_bypassed, || delay * calls_per_ms)
         };
@@ -193,25 +186,31 @@ mod tests {
 
     #[test]
     fn slots_start_with_the_first_searches_of_a_high_rate_even_if_those_bypass_the_node() {
-        assert_eq!(measure_start_delay(8, false), Some(16));
-        assert_eq!(measure_start_delay(0, true), Some(16));
+        assert_eq!(measure_start_delay(8, false), Some(8));
+        assert_eq!(measure_start_delay(0, true), Some(8));
         assert_eq!(measure_start_delay(1, false), None);
+    }
+
+    #[test]
+    fn slots_outlast_a_stall_but_not_the_load() {
+        let slots = TimeSlots::new(SlotMode::Automatic);
+        let should_forward = |time| slots.should_forward(30, get_instant(time), || 30, || false, || 9000);
+        assert_eq!([1000, 1500, 2100].map(should_forward), [true, true, false]);
     }
 
     #[test]
     fn search_of_one_or_two_nodes_is_not_forwarded() {
         let slots = TimeSlots::new(SlotMode::Automatic);
-        (0..100).for_each(|_| slots.record_round_trip(2 * MIN_ROUND_TRIP));
         let should_forward = |node_count| slots.should_forward(30, get_instant(1000), || node_count, || false, || 9000);
         assert_eq!([30, 1, 2, 3].map(should_forward), [true, false, false, true]);
     }
 
     #[test]
-    fn searches_of_a_slot_leave_after_its_end_and_late_ones_share_a_second_batch() {
+    fn searches_of_a_slot_leave_after_its_end_and_late_ones_share_two_rounds_per_rotation() {
         let slots = TimeSlots::new(SlotMode::Always);
         let slot = slots.get_current_slot(get_instant(100));
-        let send_times = [100, 103, 105, 107, 110].map(|time| slots.schedule_search(slot, get_instant(time)).send_time);
-        let first_batch = get_instant(104) + MIN_GRACE_TIME;
-        assert_eq!(send_times, [first_batch, first_batch, get_instant(109), get_instant(109), get_instant(114)]);
+        let send_times = [100, 103, 105, 107, 110, 160].map(|time| slots.schedule_search(slot, 30, get_instant(time)));
+        let [first, second, third] = [get_instant(104) + MIN_GRACE_TIME, get_instant(109), get_instant(169)];
+        assert_eq!(send_times, [first, first, second, second, third, third]);
     }
 }

@@ -14,7 +14,7 @@ use raftsearch_model::{CollectionId, FormatVersion, LogIndex, NodeId, ShardId};
 use raftsearch_multiraft::GroupId;
 use raftsearch_protocol::services::{COORDINATOR_SERVICE, REGISTRATION_SERVICE};
 use raftsearch_protocol::{
-    BatchCall, BatchEncoder, CallTimes, ForwardCall, LeaderAction, Refusal, Reply, ReplyPart, Request, Response,
+    BatchCall, BatchEncoder, CallTimes, ForwardRoute, LeaderAction, Refusal, Reply, ReplyPart, Request, Response,
     decode_message, encode_message,
 };
 use raftsearch_replica::{MAX_INLINE_RESPONSE_BYTES, Origin, ReplyRoute, Service};
@@ -46,7 +46,7 @@ impl Cluster for Peers {
         {
             return Box::pin(std::future::ready(Err(CallError::NotSent)));
         }
-        if matches!(request, Request::ForwardAtVersion(..)) {
+        if is_forward(&request) {
             let call = transport.call_with_lease(node, lane, COORDINATOR_SERVICE, &payload, CallTimes::new(deadline));
             return Box::pin(
                 async move { decode_response(&service.runtime, call.await.map_err(convert_error)?.0).await },
@@ -135,6 +135,11 @@ fn get_proposal(request: &Request) -> Option<&Bytes> {
     }
 }
 
+/// Returns whether `request` has a whole search, which its lease can cancel.
+fn is_forward(request: &Request) -> bool {
+    matches!(request, Request::ForwardAtVersion(..) | Request::ForwardWithDelays { .. })
+}
+
 /// Returns whether `response` reports an overload. A step that ends at its deadline has the same response.
 fn is_overload(response: &Response) -> bool {
     matches!(response, Response::Overloaded | Response::Leader(Err(Refusal::Overloaded)))
@@ -185,13 +190,25 @@ pub(crate) fn register_services(member: &Arc<Member>) {
 }
 
 /// Coordinates a peer's search. The peer searches by itself if this node's metadata is too old or the response too large.
-async fn serve_forwarded_search(member: &Member, call: &ForwardCall, deadline: Instant) -> Response {
+async fn serve_forwarded_search(member: &Member, request: Request, deadline: Instant) -> Response {
+    let (call, synonym_index, version, route, delays) = match request {
+        Request::ForwardAtVersion(call, index, version) => (call, index, version, ForwardRoute::Slot, Vec::new()),
+        Request::ForwardWithDelays { call, synonym_index, version, route, delays } => {
+            (call, synonym_index, version, route, delays)
+        }
+        _ => return Response::Overloaded,
+    };
+    let is_current =
+        member.catalog.get_cluster_version() >= version && member.catalog.snapshot.load().state.index >= synonym_index;
     let entry = member.catalog.snapshot.load().entries.get(&call.collection).cloned();
-    let Some(entry) = entry.filter(|entry| !entry.routes.generation.is_closed) else {
+    let Some(entry) = entry.filter(|entry| is_current && !entry.routes.generation.is_closed) else {
         return Response::Overloaded;
     };
-    let reply = member.coordinator.serve_forwarded_search(&entry.routes, call, deadline).await;
-    let response = Response::Forward(Box::new(reply));
+    let response =
+        match member.coordinator.serve_forwarded_search(&entry.routes, &call, (route, &delays), deadline).await {
+            (reply, _) if version < FormatVersion::V6 => Response::Forward(Box::new(reply)),
+            (reply, delays) => Response::ForwardWithDelays(Box::new(reply), delays),
+        };
     if response.estimate_byte_count() > MAX_FORWARDED_RESPONSE_BYTES { Response::TooLarge } else { response }
 }
 
@@ -212,21 +229,13 @@ fn register_coordinator_service(member: &Arc<Member>) {
             Request::Confirm(call) => return version_5_searches::answer_confirmation(service, call, responder, route),
             request => request,
         };
-        let is_search = matches!(request, Request::ForwardAtVersion(..));
+        let is_search = is_forward(&request);
         let cancellation = OptionFuture::from(is_search.then(|| responder.watch_lease(service.runtime.now())));
         let is_write = get_proposal(&request).is_some();
         member.clone().runtime.spawn(async move {
             let handle_request = async {
                 match request {
-                    Request::ForwardAtVersion(_, index, _) if member.catalog.snapshot.load().state.index < index => {
-                        Response::Overloaded
-                    }
-                    Request::ForwardAtVersion(_, _, version) if member.catalog.get_cluster_version() < version => {
-                        Response::Overloaded
-                    }
-                    Request::ForwardAtVersion(call, ..) => {
-                        Box::pin(serve_forwarded_search(&member, &call, deadline)).await
-                    }
+                    request if is_search => Box::pin(serve_forwarded_search(&member, request, deadline)).await,
                     Request::Relay { leader, group, action } => {
                         Box::pin(member.coordinator.relay_call(group, leader, action, deadline)).await
                     }

@@ -104,6 +104,21 @@ pub enum Request {
         /// The shards.
         shards: Vec<ShardId>,
     },
+    /// Replaces [`Request::ForwardAtVersion`] from version 6.
+    ForwardWithDelays {
+        /// The search.
+        call: Box<ForwardCall>,
+        /// The log index through which the recipient must have applied the metadata.
+        synonym_index: LogIndex,
+        /// The cluster version that the recipient must have learned of.
+        version: FormatVersion,
+        /// Why the recipient gets the search.
+        route: ForwardRoute,
+        /// What the sender knows of slow nodes.
+        delays: Vec<SharedDelay>,
+    },
+    /// Waits in the node's queue like a batch of searches, and does nothing. It needs version 6.
+    MeasureDelay,
 }
 
 /// The arguments of [`Request::TextScan`].
@@ -166,6 +181,10 @@ pub enum Response {
     NeedsVersion(FormatVersion),
     /// The response to [`Request::ListSplits`], with the recovery epoch of the node's metadata.
     Splits(u64, Vec<SplitRoute>),
+    /// The response to [`Request::ForwardWithDelays`], with what the node knows of slow nodes.
+    ForwardWithDelays(Box<ForwardReply>, Vec<SharedDelay>),
+    /// The response to [`Request::MeasureDelay`].
+    MeasureDelay,
 }
 
 impl Response {
@@ -176,7 +195,7 @@ impl Response {
             Self::Confirm(reply) => reply.documents.iter().flatten().map(Document::estimate_byte_count).sum(),
             Self::Leader(Ok(reply)) => reply.document.as_deref().map_or(0, Document::estimate_byte_count),
             Self::Export(Some(reply)) => reply.documents.changed.iter().map(Document::estimate_byte_count).sum(),
-            Self::Forward(reply) => {
+            Self::Forward(reply) | Self::ForwardWithDelays(reply, _) => {
                 reply.result.iter().flat_map(|response| &response.hits).map(Hit::estimate_byte_count).sum()
             }
             Self::Changes(Some(Ok(reply))) | Self::ChangesWithHistory(Some(Ok((reply, ..)))) => {
@@ -198,6 +217,28 @@ pub struct ForwardCall {
     pub clock: u64,
     /// The number of the search's slot.
     pub slot: u64,
+}
+
+/// Why a node gets another node's search.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ForwardRoute {
+    /// It owns the search's slot. If the search is too late for that, it may pass it on to the owner of a later slot.
+    Slot,
+    /// It owns that later slot, and coordinates the search in any case.
+    SecondSlot,
+    /// The sender is slow. The search waits for no slot.
+    Helper,
+}
+
+/// The delay of a node that is or was lately slow.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SharedDelay {
+    /// The node.
+    pub node: NodeId,
+    /// How long a call waits on its way to that node and in its queue.
+    pub delay_us: u64,
+    /// The slot clock at the observation, in nanoseconds.
+    pub clock: u64,
 }
 
 /// The response to a [`ForwardCall`].

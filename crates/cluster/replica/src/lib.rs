@@ -152,6 +152,10 @@ impl Service {
     pub async fn handle_request(&self, request: Request, origin: Origin, deadline: Instant) -> Response {
         // The futures are boxed, because each call would otherwise copy the largest of them.
         let response = match request {
+            Request::MeasureDelay => {
+                let slot = self.executor.acquire_batch_slot(deadline).await;
+                Ok(slot.map_or_else(describe_execution_error, |_| Response::MeasureDelay))
+            }
             Request::Probe(call) => Ok(self.answer_probe(&call)),
             Request::ReadIndexes(groups) => Ok(Box::pin(self.list_read_indexes(groups, deadline)).await),
             Request::Leader { group, action } => {
@@ -183,6 +187,7 @@ impl Service {
             Request::Forward(_)
             | Request::ForwardAfter(..)
             | Request::ForwardAtVersion(..)
+            | Request::ForwardWithDelays { .. }
             | Request::FindGrouping(_)
             | Request::Relay { .. } => Ok(Response::Overloaded),
         };

@@ -27,6 +27,8 @@ use crate::protocol::BatchCall;
 
 /// A round leaves after this time even if a woken search has not been polled.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(10);
+/// A search joins a round that leaves at most this much later than it would itself.
+const MAX_JOINING_DELAY: Duration = Duration::from_millis(2);
 
 /// A round awaits its replies for as long as one of its searches holds this.
 pub(crate) type Interest = Arc<oneshot::Sender<()>>;
@@ -99,8 +101,8 @@ pub(crate) struct Rounds {
     runtime: Runtime,
     cluster: Arc<dyn Cluster>,
     health: Arc<NodeHealth>,
-    /// The latest round that waits for no timer, and the latest one that waits for the end of a slot.
-    latest_rounds: [Mutex<Option<Arc<Round>>>; 2],
+    /// The latest round that waits for no timer, and the latest one that waits for the end of a slot, with their send times.
+    latest_rounds: [Mutex<Option<(Arc<Round>, Instant)>>; 2],
     batches: Counter,
     batched_calls: Counter,
     pub hedges: Counter,
@@ -130,12 +132,14 @@ impl Rounds {
             return interest;
         }
         let mut latest_round = self.latest_rounds[usize::from(send_time.is_some())].lock();
-        if let Some(interest) = latest_round.as_ref().and_then(|round| round.add_calls(calls)) {
+        let own_time = send_time.unwrap_or_default();
+        let timely_round = latest_round.as_ref().filter(|(_, time)| *time <= own_time + MAX_JOINING_DELAY);
+        if let Some(interest) = timely_round.and_then(|(round, _)| round.add_calls(calls)) {
             return interest;
         }
         let timer = send_time.map(|send_time| self.runtime.clock.sleep_until(send_time));
         let (round, task) = self.create_round(send_time.is_some(), futures::future::OptionFuture::from(timer));
-        let interest = latest_round.insert(round).add_calls(calls).expect("only its task sends a round");
+        let interest = latest_round.insert((round, own_time)).0.add_calls(calls).expect("only its task sends a round");
         drop(latest_round);
         self.runtime.spawn(task);
         interest

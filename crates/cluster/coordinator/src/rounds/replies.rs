@@ -96,20 +96,25 @@ impl SentRound<'_> {
     fn deliver_part(&mut self, batch_index: usize, part: ReplyPart) {
         let Rounds { runtime, health, .. } = &**self.rounds;
         let (batch, now) = (&mut self.batches[batch_index], runtime.now());
-        let (mut allowance, mut share) = (None, 0.0);
+        let (mut share, mut time_on_node) = (0.0, None);
         for (index, reply) in part.replies {
             let Some(AwaitedCall { caller, late_at }) = batch.calls[index].take() else { continue };
             if !matches!(reply.result, Err(Failure::Lost)) {
-                allowance = Some(caller.allowance.min(allowance.unwrap_or(Duration::MAX)));
+                time_on_node = time_on_node.max(Some(reply.durations.queue_time + reply.durations.run_time));
                 share += caller.share;
             }
             if caller.mailbox.add_reply(&caller, late_at.is_none(), reply, self.sent_at, now) {
                 self.ready_searches.push(caller.mailbox);
             }
         }
-        if let Some(allowance) = allowance {
-            health.record_response(batch.node, self.sent_at, allowance, now);
+        if let Some(time_on_node) = time_on_node {
+            health.record_response(batch.node, self.sent_at, now);
             health.record_work(share);
+            // The calls' own waits may be for a token, or for their tenant's share.
+            if let Some(queue_delay) = part.queue_delay {
+                let transit_time = (now - self.sent_at).saturating_sub(time_on_node);
+                health.delays.record_batch(batch.node, transit_time + queue_delay, now);
+            }
         }
         batch.update_late_time();
     }

@@ -12,14 +12,9 @@ use raftsearch_runtime::{BoxFuture, Instant};
 use smallvec::SmallVec;
 
 use super::Search;
+use crate::Coordinator;
 use crate::rounds::{Caller, Event, Interest, Mailbox, OutgoingCall};
 use crate::timer::Timer;
-use crate::{CollectionRoutes, Coordinator};
-
-/// The median latency of fewer calls says too little about a node's speed.
-const MIN_COMPARED_CALLS: usize = 6;
-/// A call is compared with the others only if its weight is within this factor of their median.
-const MAX_WEIGHT_RATIO: f32 = 1.4;
 
 /// A call that has finished.
 pub(super) struct Completion {
@@ -226,34 +221,16 @@ impl<'a, T> HedgedCalls<'a, T> {
 
     /// Does for a polled call what a round does for its own.
     fn create_event(&self, call_index: usize, reply: Reply) -> Event {
-        let Coordinator { runtime, health, node_id, .. } = self.coordinator;
+        let Coordinator { runtime, cluster, health, node_id, .. } = self.coordinator;
         let (Call { node, sent_at, weight, .. }, received_at) = (&self.sent[call_index], runtime.now());
-        if reply.result.is_ok() && node != node_id {
-            health.record_response(*node, *sent_at, Duration::ZERO, received_at);
+        if node == node_id {
+            health.delays.set_delay(*node, cluster.get_executor().get_queue_delay(), received_at);
+        } else if reply.result.is_ok() {
+            health.record_response(*node, *sent_at, received_at);
         }
         let is_median = self.mailbox.update_progress(|progress| progress.record_response(*weight, received_at));
         let byte_count = reply.estimate_byte_count();
         Event::Replied { call_index, reply, byte_count, sent_at: *sent_at, received_at, is_median }
-    }
-
-    /// Compares those of the first `call_count` calls that went to other nodes inside this zone, or those outside it.
-    pub fn record_latencies(&self, routes: &CollectionRoutes, call_count: usize, is_inside_zone: bool) {
-        if call_count < MIN_COMPARED_CALLS {
-            return;
-        }
-        let now = self.coordinator.runtime.now();
-        let cover = routes.get_cover(now);
-        let mut weights: SmallVec<[f32; 32]> = self.sent[..call_count].iter().map(|call| call.weight).collect();
-        let median_weight = *weights.select_nth_unstable_by(call_count / 2, f32::total_cmp).1;
-        let calls = self.sent[..call_count].iter().filter(|call| {
-            call.node != self.coordinator.node_id
-                && (median_weight / MAX_WEIGHT_RATIO..=median_weight * MAX_WEIGHT_RATIO).contains(&call.weight)
-                && cover.zone_nodes.binary_search(&call.node).is_ok() == is_inside_zone
-        });
-        let mut latencies: SmallVec<[_; 32]> = calls.map(|call| (call.get_latency(now), call.node)).collect();
-        if latencies.len() >= MIN_COMPARED_CALLS {
-            routes.shares.record_latencies(&mut latencies, now);
-        }
     }
 
     /// Decides on each late polled call. Returns whether the work of any call must now go to other replicas.

@@ -156,7 +156,7 @@ impl Search<'_> {
         self.abandon_shards(unreachable_shards)
     }
 
-    /// Returns the shards of which half the replicas or more are on dead or penalized nodes. Abandoning them together
+    /// Returns the shards of which half the replicas or more are on dead or slow nodes. Abandoning them together
     /// saves a repetition for each one.
     fn list_shards_without_majority(&self) -> impl Iterator<Item = ShardId> {
         let now = self.coordinator.runtime.now();

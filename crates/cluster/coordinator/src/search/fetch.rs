@@ -128,7 +128,6 @@ impl Search<'_> {
         };
         fetching.use_probes(now);
         fetching.plan_first_calls(now);
-        let first_call_count = fetching.planned.len();
         while fetching.must_wait() {
             fetching.send_planned_calls();
             let has_hedged_calls = fetching.calls.sent.iter().any(|call| call.state == CallState::Hedged);
@@ -145,7 +144,6 @@ impl Search<'_> {
             }
             fetching.plan_further_calls();
         }
-        fetching.calls.record_latencies(self.routes, first_call_count.min(fetching.calls.sent.len()), false);
         Ok(fetching.contents)
     }
 }
@@ -199,7 +197,7 @@ impl Fetching<'_, '_> {
     /// Asks a bare majority of each shard, and one node of it for the documents.
     fn plan_first_calls(&mut self, now: Instant) {
         let Search { coordinator, routes, parts, .. } = self.search;
-        let (cover, shares, slot) = (routes.get_cover(now), routes.shares.get_table(), self.search.get_slot(now));
+        let cover = routes.get_cover(now);
         for shard_index in 0..self.contents.shards.len() {
             let hits = &self.contents.shards[shard_index];
             let (searched_node, is_open) = (parts[hits.part_index].node, hits.tally.verdict == Verdict::Open);
@@ -218,7 +216,7 @@ impl Fetching<'_, '_> {
                 replicas.iter().copied().filter(|node| !hits.asked_voters.contains(node)).collect();
             voters.sort_by_key(|&node| {
                 let is_new_call = node != coordinator.node_id && self.planned.iter().all(|&(other, _)| other != node);
-                (!coordinator.is_responsive(node, now), shares.is_skipped(node, slot), is_new_call)
+                (!coordinator.cluster.is_node_alive(node), coordinator.check_load(node, now), is_new_call)
             });
             for &node in voters.iter().take(missing_count) {
                 let hits = &self.contents.shards[shard_index];
@@ -369,14 +367,13 @@ impl Fetching<'_, '_> {
             (Err(Failure::TooLarge), _) => return Err(create_response_size_error()),
             (Err(Failure::Dropped), _) => return Err(self.search.routes.create_dropped_error()),
             (result, _) => {
-                self.contents.was_refused |= matches!(result, Err(Failure::Overloaded)) && now < self.search.deadline;
-                coordinator.health.penalize(node, now);
+                match result {
+                    Err(Failure::Overloaded) => self.contents.was_refused |= now < self.search.deadline,
+                    _ => coordinator.health.delays.record_stall(node, now),
+                }
                 return Ok(());
             }
         };
-        if node != coordinator.node_id {
-            coordinator.slots.record_round_trip(self.calls.sent[call_index].get_latency(now));
-        }
         let PageContents { documents, shards, .. } = &mut self.contents;
         for (&index, vote) in work.checked.iter().zip(reply.votes) {
             shards[index as usize].tally.add_vote(node, vote);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use raftsearch_admission::{Cause, ExecutionError};
+use raftsearch_admission::{ExecutionError, NodeLoad};
 use raftsearch_index::{Candidates, Query};
 use raftsearch_model::{Consistency, Error, ErrorCode, NodeId, Position, Result, Routing, ShardId};
 use raftsearch_runtime::Instant;
@@ -23,6 +23,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(64);
 const MAX_DOUBLINGS: u32 = 4;
 /// The retries after which a partial search leaves out a shard that has no live majority, and whose replicas all refuse.
 const PARTIAL_RETRY_COUNT: u32 = 2;
+/// The calls of at most two slow nodes, or of one in this many, go to other replicas. Each then becomes several, so
+/// more would add to the load that probably makes them slow.
+const NODES_PER_DIVERSION: usize = 8;
 /// See [`may_retry_refusal`].
 const CALLS_PER_FREE_REFUSAL: usize = 12;
 
@@ -44,8 +47,6 @@ struct Gathering<'s, 'a> {
     covered_count: usize,
     /// Whether some shard may be neither in a part nor in an active call.
     has_unassigned_shards: bool,
-    /// The slow nodes that are asked only if the other replicas fail.
-    diverted_nodes: SmallVec<[NodeId; 4]>,
     /// When the shards whose replicas have all failed are tried again.
     retry_at: Option<Instant>,
     retry_count: u32,
@@ -69,7 +70,7 @@ impl Search<'_> {
         self.resources.set_memory(self.parts.iter().map(|part| part.candidates.estimate_byte_count()).sum())?;
         let mut step_deadline = self.compute_step_deadline();
         let is_first_step = self.repeat_count == 0 && repeated_parts.is_empty() && self.abandoned_shards.is_empty();
-        let (now, send_time) = (runtime.now(), self.batch.map(|batch| batch.send_time));
+        let (now, send_time) = (runtime.now(), self.send_time);
         let node_count = self.routes.get_cover(now).assignments.len().min(self.span.get_shards().len());
         self.parts.reserve(node_count.saturating_sub(self.parts.len()));
         let covered_count = self.count_covered_shards();
@@ -80,7 +81,6 @@ impl Search<'_> {
             now,
             covered_count,
             has_unassigned_shards: true,
-            diverted_nodes: SmallVec::new(),
             retry_at: None,
             retry_count: 0,
             backoff: FIRST_BACKOFF,
@@ -95,7 +95,6 @@ impl Search<'_> {
         if is_first_step && page_grouping.is_none() {
             gathering.send_usual_requests();
         }
-        let usual_call_count = gathering.calls.sent.len();
         for (node, shards) in page_grouping.into_iter().flatten() {
             if gathering.search.coordinator.cluster.is_node_alive(node) {
                 let query = gathering.build_query(&shards);
@@ -127,7 +126,6 @@ impl Search<'_> {
             }
             gathering.now = runtime.now();
         }
-        gathering.calls.record_latencies(gathering.search.routes, usual_call_count, true);
         Ok(())
     }
 
@@ -147,27 +145,30 @@ impl Gathering<'_, '_> {
         self.lookup_query.clone().unwrap_or_else(|| self.search.queries.build_query(share))
     }
 
-    /// Sends the precomputed requests, except to diverted nodes, and to those that are dead or penalized, which the next
-    /// cover leaves out.
+    /// Sends the precomputed requests, except to the slowest nodes, and to dead ones, which the next cover leaves out.
     fn send_usual_requests(&mut self) {
-        let coordinator = self.search.coordinator;
-        let now = self.now;
-        let cover = self.search.routes.get_cover(now);
+        let (Search { coordinator, routes, .. }, now) = (&*self.search, self.now);
+        let (coordinator, routes, cover) = (*coordinator, *routes, routes.get_cover(now));
         let assignments = cover.select_assignments(&self.search.span);
-        let shares = self.search.routes.shares.get_table();
-        let slot = self.search.get_slot(now);
+        let mut slow_nodes: SmallVec<[NodeId; 4]> = assignments
+            .iter()
+            .map(|&(node, _)| node)
+            .filter(|&node| coordinator.check_load(node, now) == NodeLoad::Slow)
+            .collect();
+        slow_nodes.sort_by_key(|&node| std::cmp::Reverse(coordinator.health.delays.get_delay(node, now)));
+        // A search that is all local has stayed on this node because no peer is known to be faster.
+        let is_local = matches!(*assignments, [(node, _)] if node == coordinator.node_id);
+        slow_nodes.truncate(if is_local { 0 } else { (assignments.len() / NODES_PER_DIVERSION).max(2) });
         let mut assigned_count = 0;
         for (node, shards) in assignments.iter() {
-            if shares.is_diverted(*node, slot) {
+            if !coordinator.cluster.is_node_alive(*node) {
+                routes.avoid_replicas(*node, shards.iter().copied(), now);
+            } else if slow_nodes.contains(node) {
                 coordinator.search_metrics.diverted_requests.increment(1);
-                self.diverted_nodes.push(*node);
-            } else if coordinator.is_responsive(*node, now) {
+            } else {
                 assigned_count += shards.len();
                 let query = self.build_query(shards);
                 self.send_request(*node, shards.clone(), query, None);
-            } else {
-                let cause = if coordinator.cluster.is_node_alive(*node) { Cause::Late } else { Cause::Unavailable };
-                self.search.routes.avoid_replicas(*node, shards.iter().copied(), cause, now);
             }
         }
         self.has_unassigned_shards = assigned_count < self.search.span.get_shards().len();
@@ -235,7 +236,6 @@ impl Gathering<'_, '_> {
     fn assign_missing_shards(&mut self, now: Instant) -> Result<()> {
         let Search { coordinator, routes, ref failures, .. } = *self.search;
         let shards = self.list_missing_shards(Call::is_active);
-        let shares = routes.shares.get_table();
         let (assignments, mut exhausted_shards) = routes.assign_shards(&shards, |shard, node| {
             let failures = failures.get(&shard);
             let has_failed = failures.is_some_and(|failures| failures.nodes.contains(&node));
@@ -247,9 +247,11 @@ impl Gathering<'_, '_> {
                 Some(failures) if failures.is_lagging => coordinator.choose_leader(routes.get_group(shard), None, &[]),
                 _ => Some(coordinator.node_id),
             };
-            let is_avoided = coordinator.health.is_penalized(node, now) || self.diverted_nodes.contains(&node);
-            let cost = if preferred_node == Some(node) { 0 } else { 1 + u32::from(shares.is_outlier(node)) };
-            Some(3 * u32::from(is_avoided) + cost)
+            Some(match coordinator.health.delays.get_load(node, now) {
+                NodeLoad::Slow => 3 + u32::from(preferred_node != Some(node)),
+                _ if preferred_node == Some(node) => 0,
+                load => 1 + u32::from(load == NodeLoad::Busy),
+            })
         });
         for (node, shards) in assignments {
             let query = self.build_query(&shards);
@@ -328,8 +330,9 @@ impl Gathering<'_, '_> {
                 self.was_interrupted |= now >= self.search.deadline && coordinator.cluster.is_node_alive(node);
                 self.search.was_refused |= matches!(result, Err(Failure::Overloaded)) && now < self.search.deadline;
                 if !matches!(result, Err(Failure::Overloaded)) {
-                    coordinator.health.penalize(node, now);
-                } else if now < self.search.deadline && !self.search.routes.shares.get_table().is_outlier(node) {
+                    coordinator.health.delays.record_stall(node, now);
+                } else if now < self.search.deadline && coordinator.health.delays.get_load(node, now) != NodeLoad::Slow
+                {
                     self.refusal_count += 1;
                     let try_acquire_retry = || coordinator.health.try_acquire_retry();
                     if !may_retry_refusal(self.refusal_count, self.calls.sent.len(), try_acquire_retry) {
@@ -355,7 +358,7 @@ impl Gathering<'_, '_> {
                 self.search.record_failure(shard, node, omission);
             }
             let unavailable = views.omissions.iter().filter(|&&(_, cause)| cause == Omission::Unavailable);
-            self.search.routes.avoid_replicas(node, unavailable.map(|&(shard, _)| shard), Cause::Unavailable, now);
+            self.search.routes.avoid_replicas(node, unavailable.map(|&(shard, _)| shard), now);
             let is_searched = |shard: &ShardId| views.omissions.binary_search_by_key(shard, |&(id, _)| id).is_err();
             shards = shards.iter().copied().filter(is_searched).collect();
             self.has_unassigned_shards = true;

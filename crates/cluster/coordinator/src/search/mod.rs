@@ -50,7 +50,6 @@ use crate::page_groupings::hash_paged_search;
 use crate::probes::Probe;
 use crate::protocol::{Omission, SearchedViews};
 use crate::rounds::Mailbox;
-use crate::slots::{Batch, TimeSlot};
 use crate::{CollectionRoutes, Coordinator};
 
 const MAX_INLINE_FREED_BYTES: usize = 1 << 20;
@@ -59,6 +58,7 @@ const SILENT_NODE_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// Counts the steps beyond a search's usual two round trips.
 pub(crate) struct SearchMetrics {
     pub probes: Counter,
+    pub delay_measurements: Counter,
     inconclusive_probes: Counter,
     diverted_requests: Counter,
     reused_groupings: Counter,
@@ -71,6 +71,7 @@ impl SearchMetrics {
     pub fn new() -> Self {
         Self {
             probes: counter!("raftsearch_search_probes_total"),
+            delay_measurements: counter!("raftsearch_search_delay_measurements_total"),
             inconclusive_probes: counter!("raftsearch_search_inconclusive_probes_total"),
             diverted_requests: counter!("raftsearch_search_diverted_requests_total"),
             reused_groupings: counter!("raftsearch_search_reused_groupings_total"),
@@ -107,7 +108,8 @@ struct Search<'a> {
     request: &'a SearchRequest,
     /// The shards that can hold the searched tenants. No other shard is asked.
     span: Span,
-    batch: Option<Batch>,
+    /// When the round of the search's time slot leaves.
+    send_time: Option<Instant>,
     mailbox: Arc<Mailbox>,
     /// The requests of an earlier page, which replace the usual ones.
     page_grouping: Option<Vec<Assignment>>,
@@ -145,18 +147,18 @@ impl Drop for Search<'_> {
 }
 
 impl Coordinator {
-    /// Searches the span of `request` from this node. Its first requests share the frames of `batch`.
+    /// Searches the span of `request` from this node. Its first calls wait for the round that leaves at `send_time`.
     pub(crate) async fn coordinate_search(
         &self,
         routes: &CollectionRoutes,
         request: &SearchRequest,
-        batch: Option<Batch>,
+        send_time: Option<Instant>,
         deadline: Instant,
     ) -> Result<SearchResponse> {
         let mut version = self.get_cluster_version();
         loop {
             let previous_version = version;
-            let result = self.search_at_version(routes, request, batch, &mut version, deadline).await;
+            let result = self.search_at_version(routes, request, send_time, &mut version, deadline).await;
             if version <= previous_version {
                 return result;
             }
@@ -168,7 +170,7 @@ impl Coordinator {
         &self,
         routes: &CollectionRoutes,
         request: &SearchRequest,
-        batch: Option<Batch>,
+        send_time: Option<Instant>,
         known_version: &mut FormatVersion,
         deadline: Instant,
     ) -> Result<SearchResponse> {
@@ -192,7 +194,7 @@ impl Coordinator {
         drop(resources);
         let queries = QueryBuilder::new(self, routes, request, text, vector, version)?;
         let mut search = self.begin_search(routes, request, queries, deadline)?;
-        search.batch = batch;
+        search.send_time = send_time;
         let search_hash = hash_paged_search(routes, request);
         if let Some(hash) = search_hash.filter(|_| request.offset > 0) {
             search.page_grouping = Box::pin(self.fetch_page_grouping(routes, &search.span, hash, deadline)).await;
@@ -243,7 +245,7 @@ impl Coordinator {
             coordinator: self,
             routes,
             request,
-            batch: None,
+            send_time: None,
             mailbox: Arc::default(),
             page_grouping: None,
             deadline,
@@ -429,11 +431,6 @@ impl Search<'_> {
             return Error::new(ErrorCode::Overloaded, "the search has waited for overloaded nodes until its deadline");
         }
         error
-    }
-
-    /// Returns the slot that decides which slow nodes the search avoids.
-    fn get_slot(&self, now: Instant) -> TimeSlot {
-        self.batch.map_or_else(|| self.coordinator.slots.get_current_slot(now), |batch| batch.slot)
     }
 
     fn has_token(&self, shard: ShardId) -> bool {

@@ -1,5 +1,6 @@
 //! Gets the peers' votes while this node searches, if it has all shards of the search.
 
+use raftsearch_admission::NodeLoad;
 use raftsearch_model::{Consistency, DocumentKey, NodeId, resolve_hit_id};
 use smallvec::SmallVec;
 
@@ -26,9 +27,10 @@ impl Search<'_> {
             };
             let probed_count = peers.iter().filter(|node| nodes.contains(node)).count();
             for _ in probed_count..peers.len().div_ceil(2) {
-                nodes.extend(
-                    peers.iter().copied().find(|&node| !nodes.contains(&node) && coordinator.is_responsive(node, now)),
-                );
+                let candidates =
+                    peers.iter().filter(|&&node| !nodes.contains(&node) && coordinator.cluster.is_node_alive(node));
+                let node = candidates.min_by_key(|&&node| coordinator.check_load(node, now) == NodeLoad::Slow);
+                nodes.extend(node.copied());
             }
         }
         if !nodes.is_empty() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use raftsearch_model::{Change, Consistency, Content, Error, ErrorCode, Operation, SearchRequest, Text, WriteOptions};
 use raftsearch_node::{Node, Tuning};
-use raftsearch_simulation::{NetworkCapacity, Simulation};
+use raftsearch_simulation::{LinkConditions, NetworkCapacity, Simulation};
 use raftsearch_simulator::{Cluster, SimulatedNode};
 
 use crate::harness::*;
@@ -88,6 +88,38 @@ fn cluster_recovers_under_load_from_congestion_that_drops_frames() {
 #[test]
 fn cluster_recovers_under_load_from_congestion_that_delays_frames() {
     check_recovery(Duration::from_millis(500));
+}
+
+/// The network drops the frames above a rate that searches in time slots stay far below, but searches without them exceed.
+#[test]
+fn sudden_start_on_a_network_that_drops_frames_fails_no_search() {
+    const SEARCH_COUNT: u32 = 12_000;
+    const INTERVAL: Duration = Duration::from_micros(125);
+    run_scenario_on(
+        0..1,
+        |it| Cluster::new(it, 24, 2, Tuning::default()),
+        (24, 2),
+        async |harness| {
+            harness.commit(&harness.cluster.get_member(1), (0..TICKET_COUNT).map(|id| create_put(id, "open"))).await;
+            let (simulation, network) = (&harness.cluster.simulation, harness.cluster.simulation.get_network());
+            network
+                .set_conditions(LinkConditions { latency: SECOND / 2000..=SECOND / 500, ..LinkConditions::default() });
+            network.set_capacity(Some(NetworkCapacity { frames_per_second: 60_000.0, max_queue_delay: SECOND / 200 }));
+            harness.sleep_millis(2000).await;
+            let zone = Vec::from_iter(harness.cluster.list_members().into_iter().step_by(2));
+            let search = async |index: u32| {
+                simulation.sleep(INTERVAL * index).await;
+                let request = SearchRequest { limit: 10, ..create_search(Consistency::Validated) };
+                harness.search(&zone[index as usize % zone.len()], request).await.unwrap().is_err()
+            };
+            let initial_count = network.get_sent_frame_count();
+            let failure_count = join_all((0..SEARCH_COUNT).map(search)).await.into_iter().filter(|&it| it).count();
+            let frame_count = network.get_sent_frame_count() - initial_count;
+            println!("frame_count is {frame_count}");
+            assert_eq!(failure_count, 0, "the searches have sent {frame_count} frames");
+            network.set_capacity(None);
+        },
+    );
 }
 
 #[test]
@@ -204,8 +236,7 @@ fn reads_of_a_lost_shard_get_no_request_of_another_shard_refused() {
 
 /// One of three zones is lost, and node 2 has too little CPU time to search for all of its clients. Node 3 has enough.
 #[test]
-#[should_panic(expected = "searches through node 2 are overloaded")]
-fn known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone() {
+fn slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone() {
     let create_cluster = |simulation| Cluster::new(simulation, 3, 3, Tuning::default());
     run_scenario_on(0..1, create_cluster, (3, 3), async |harness| {
         let [lost, slow, healthy] = [1, 2, 3].map(|node| harness.cluster.get_member(node));

@@ -13,6 +13,8 @@ use crate::harness::*;
 
 const TICKET_COUNT: usize = 4;
 const FORWARDED: &str = "raftsearch_search_forwarded_total";
+const DIVERTED: &str = "raftsearch_search_diverted_requests_total";
+const LATE: &str = "raftsearch_search_late_total";
 const FORWARD_HEDGES: &str = "raftsearch_search_forward_hedges_total";
 
 fn create_cluster(node_count: u64, zone_count: u64, slot_mode: SlotMode) -> impl Fn(Simulation) -> Cluster {
@@ -94,16 +96,16 @@ fn retry_of_a_mass_deletion_succeeds_if_the_owner_learns_of_a_split_first() {
 }
 
 #[test]
-fn slots_are_used_only_at_a_high_rate_on_a_slow_network_and_then_save_frames() {
+fn slots_are_used_only_at_a_high_rate_and_then_save_frames() {
     run_scenario_on(0..1, create_cluster(12, 1, SlotMode::Automatic), (12, 1), async |harness| {
         harness.load_tickets().await;
         let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
         let mut frames_per_search = Vec::new();
         for (latency_us, interval_us, is_expected) in
-            [(100, 300, false), (2000, 2000, false), (2000, 300, true), (2000, 2000, false)]
+            [(100, 2000, false), (100, 300, true), (2000, 300, true), (2000, 4000, false)]
         {
             network.set_conditions(create_link(latency_us));
-            harness.offer_searches(&members, 600_000 / interval_us, interval_us, FORWARDED).await;
+            harness.offer_searches(&members, 1_600_000 / interval_us, interval_us, FORWARDED).await;
             let frame_count = network.get_sent_frame_count();
             let forwarded_count = harness.offer_searches(&members, 200, interval_us, FORWARDED).await;
             assert_eq!(forwarded_count > 0, is_expected, "latency_us is {latency_us} and interval_us is {interval_us}");
@@ -161,19 +163,53 @@ fn small_zone_uses_no_slots() {
 
 #[test]
 fn searches_are_diverted_from_a_node_only_while_it_is_slow() {
-    const DIVERTED: &str = "raftsearch_search_diverted_requests_total";
     run_scenario_on(0..1, create_cluster(16, 2, SlotMode::Never), (16, 2), async |harness| {
         harness.load_tickets().await;
         let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
         network.set_conditions(create_link(100));
-        // The slow node still answers within the hedge delay, so no penalty takes it out of the cover.
-        for (latency_us, is_expected) in [(100, false), (4000, true), (100, false)] {
+        for (latency_us, expected_counts) in [(100, 0..1), (4000, 0..1), (15_000, 90..101), (100, 0..1)] {
             network.set_link_conditions(&members[2].host, &members[0].host, create_link(latency_us));
-            harness.offer_searches(&members[..1], 150, 20_000, DIVERTED).await;
+            // A recovery is measured, and needs no observation to expire.
+            harness.offer_searches(&members[..1], 20, 5000, DIVERTED).await;
             let diverted_count = harness.offer_searches(&members[..1], 100, 5000, DIVERTED).await;
-            assert_eq!(diverted_count > 0, is_expected, "latency_us is {latency_us}");
-            assert!(diverted_count < 90, "diverted_count is {diverted_count}");
+            assert!(expected_counts.contains(&diverted_count), "{diverted_count} are diverted at {latency_us} us");
         }
+    });
+}
+
+/// Each owner would need a hedge to find that out by itself, and again whenever its observation has expired.
+#[test]
+fn owners_learn_from_each_other_that_a_node_is_slow() {
+    run_scenario_on(0..2, create_cluster(24, 2, SlotMode::Automatic), (24, 2), async |harness| {
+        harness.load_tickets().await;
+        let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
+        let zone = Vec::from_iter(members.iter().step_by(2).cloned());
+        let (slow_node, entry_nodes) = zone.split_last().unwrap();
+        network.set_conditions(create_link(100));
+        harness.offer_searches(entry_nodes, 300, 300, FORWARDED).await;
+        for member in members.iter().filter(|member| member.id != slow_node.id) {
+            network.set_link_conditions(&slow_node.host, &member.host, create_link(40_000));
+        }
+        // The 11 owners have 48 ms, or 160 searches, for their first turns.
+        let hedge_count = harness.offer_searches(entry_nodes, 2000, 300, "raftsearch_search_hedges_total").await;
+        assert!((1..80).contains(&hedge_count), "hedge_count is {hedge_count}");
+        network.heal();
+    });
+}
+
+#[test]
+fn searches_that_miss_their_slot_join_that_of_another_owner() {
+    run_scenario_on(0..2, create_cluster(12, 1, SlotMode::Automatic), (12, 1), async |harness| {
+        harness.load_tickets().await;
+        let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
+        let latency = Duration::from_micros(200)..=Duration::from_micros(2000);
+        network.set_conditions(LinkConditions { latency, ..LinkConditions::default() });
+        harness.offer_searches(&members, 3000, 100, FORWARDED).await;
+        let late_count = harness.get_counter(LATE);
+        let batch_count = harness.offer_searches(&members, 4000, 100, "raftsearch_search_batches_total").await;
+        assert!(harness.get_counter(LATE) - late_count > 100);
+        // Each of the 100 slots has two rounds, to 11 peers and to the nodes of the 4 hits.
+        assert!(batch_count < 100 * (11 + 4) * 5 / 4, "batch_count is {batch_count}");
     });
 }
 
