@@ -10,14 +10,14 @@ use std::time::Duration;
 use metrics::{Counter, counter};
 use raftsearch_admission::NodeLoad;
 use raftsearch_model::{
-    Error, ErrorCode, FormatVersion, IncludedChunks, NodeId, Result, SearchRequest, SearchResponse,
+    Error, ErrorCode, FormatVersion, IncludedChunks, NodeId, Result, SearchRequest, SearchResponse, SearchStage,
 };
 use raftsearch_runtime::{BoxFuture, Instant, WorkBudget};
 
 use crate::protocol::{ForwardCall, ForwardReply, ForwardRoute, Request, Response, SharedDelay};
 use crate::quantile::Quantile;
 use crate::slots::TimeSlot;
-use crate::{CollectionRoutes, Coordinator, SlotMode};
+use crate::{CollectionRoutes, Coordinator, SlotMode, StageRecorder};
 
 /// A search with less time left could not afford to wait for a paused owner.
 const MIN_REMAINING_TIME: Duration = Duration::from_millis(200);
@@ -108,19 +108,24 @@ impl Coordinator {
         // A round of its own would send a batch to every node for this one search.
         let is_passed_on = route == ForwardRoute::Slot && self.slots.record_arrival(slot, now);
         let next_owner = is_passed_on.then(|| search.choose_owner(now, None)).flatten();
-        let result = match next_owner.filter(|_| self.get_cluster_version() >= FormatVersion::V6) {
-            Some(owner) => Box::pin(search.try_owner(Destination { route: ForwardRoute::SecondSlot, ..owner })).await,
-            None => search.coordinate((route != ForwardRoute::Helper).then_some(slot)).await,
+        let answer = async {
+            let result = match next_owner.filter(|_| self.get_cluster_version() >= FormatVersion::V6) {
+                Some(owner) => {
+                    Box::pin(search.try_owner(Destination { route: ForwardRoute::SecondSlot, ..owner })).await
+                }
+                None => search.coordinate((route != ForwardRoute::Helper).then_some(slot)).await,
+            };
+            let trace =
+                (self.get_cluster_version() >= FormatVersion::V6).then(|| StageRecorder::take_trace(&self.runtime));
+            let now = self.runtime.now();
+            let reply = ForwardReply { clock: self.slots.read_clock(now), result, trace };
+            (reply, self.list_shared_delays(&routes.get_cover(now), now))
         };
-        let now = self.runtime.now();
-        (
-            ForwardReply { clock: self.slots.read_clock(now), result },
-            self.list_shared_delays(&routes.get_cover(now), now),
-        )
+        StageRecorder::run_search(SearchStage::Prepare, now, answer).await
     }
 }
 
-impl RoutedSearch<'_> {
+impl<'a> RoutedSearch<'a> {
     /// Returns `None` if this node coordinates the search at once.
     fn choose_destination(self, now: Instant) -> Option<Destination> {
         let Self { coordinator, routes, request, deadline } = self;
@@ -156,14 +161,14 @@ impl RoutedSearch<'_> {
         Some(Destination { node, slot: TimeSlot(number), route: ForwardRoute::Slot })
     }
 
-    /// Coordinates the search on this node.
-    async fn coordinate(self, slot: Option<TimeSlot>) -> Result<SearchResponse> {
+    /// Coordinates the search on this node. The future is large, and a forwarded search needs none.
+    fn coordinate(self, slot: Option<TimeSlot>) -> BoxFuture<'a, Result<SearchResponse>> {
         let Self { coordinator, routes, request, deadline } = self;
         let send_time = slot.map(|slot| {
             let now = coordinator.runtime.now();
             coordinator.slots.schedule_search(slot, coordinator.slots.select_owners(&routes.get_cover(now)).len(), now)
         });
-        coordinator.coordinate_search(routes, request, send_time, deadline).await
+        Box::pin(coordinator.coordinate_search(routes, request, send_time, deadline))
     }
 
     /// Gives `owner` half of the remaining time, and coordinates the search on this node if that is not enough.
@@ -180,15 +185,12 @@ impl RoutedSearch<'_> {
     }
 
     /// Has the search coordinated again, after `first` has been late. In another slot, that adds only two frames.
-    fn start_hedge<'a>(self, first: Destination) -> BoxFuture<'a, Result<SearchResponse>>
-    where
-        Self: 'a,
-    {
+    fn start_hedge(self, first: Destination) -> BoxFuture<'a, Result<SearchResponse>> {
         let now = self.coordinator.runtime.now();
         let may_forward = first.route == ForwardRoute::Slot && self.deadline - now >= MIN_REMAINING_TIME;
         match may_forward.then(|| self.choose_owner(now, Some(first.node))).flatten() {
             Some(owner) => Box::pin(self.try_owner(owner)),
-            None => Box::pin(self.coordinate(None)),
+            None => self.coordinate(None),
         }
     }
 
@@ -218,7 +220,7 @@ impl RoutedSearch<'_> {
             {
                 return Err(error);
             }
-            Ok(_) => return Box::pin(self.coordinate(None)).await,
+            Ok(_) => return self.coordinate(None).await,
             Err(_) => forwarding.hedges.increment(1),
         }
         let mut hedge = self.start_hedge(destination);
@@ -258,6 +260,7 @@ impl RoutedSearch<'_> {
     async fn call_peer(self, Destination { node, slot, route }: Destination) -> Option<Result<SearchResponse>> {
         let Self { coordinator, routes, request, deadline } = self;
         let Coordinator { runtime, cluster, slots, .. } = coordinator;
+        StageRecorder::enter_stage(runtime, SearchStage::Forward);
         // The peer's metadata may be older, so it gets the weights, and synonyms come with their metadata index.
         let mut request = SearchRequest { use_synonyms: routes.find_synonyms(request).is_some(), ..request.clone() };
         request.text_options.field_weights.get_or_insert_with(|| routes.settings.field_weights.clone());
@@ -276,14 +279,15 @@ impl RoutedSearch<'_> {
                 Request::ForwardWithDelays { call, synonym_index, version, route, delays }
             }
         };
-        let (reply, delays) = match cluster.call(node, request, deadline).await.ok()? {
+        let (mut reply, delays) = match cluster.call(node, request, deadline).await.ok()? {
             Response::Forward(reply) => (reply, Vec::new()),
-            Response::ForwardWithDelays(reply, delays) => (reply, delays),
+            Response::ForwardWithDelays(delays, reply) => (reply, delays),
             _ => return None,
         };
         let now = runtime.now();
         slots.advance_clock(reply.clock, now);
         coordinator.learn_delays(&delays, now);
+        StageRecorder::record_forward(now, reply.trace.take().unwrap_or_default());
         let mut positions = reply.result.iter().flat_map(|response| response.positions.iter().flatten());
         positions.all(|&(shard, _)| (shard as usize) < routes.shard_map.get_id_limit()).then_some(reply.result)
     }

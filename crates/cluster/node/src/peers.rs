@@ -46,7 +46,7 @@ impl Cluster for Peers {
         {
             return Box::pin(std::future::ready(Err(CallError::NotSent)));
         }
-        if is_forward(&request) {
+        if is_cancellable(&request) {
             let call = transport.call_with_lease(node, lane, COORDINATOR_SERVICE, &payload, CallTimes::new(deadline));
             return Box::pin(
                 async move { decode_response(&service.runtime, call.await.map_err(convert_error)?.0).await },
@@ -135,7 +135,7 @@ fn get_proposal(request: &Request) -> Option<&Bytes> {
     }
 }
 
-/// Returns whether `request` has a whole search, which its lease can cancel.
+/// Returns whether `request` has a whole search.
 fn is_forward(request: &Request) -> bool {
     matches!(request, Request::ForwardAtVersion(..) | Request::ForwardWithDelays { .. })
 }
@@ -156,6 +156,11 @@ fn select_lane(request: &Request) -> Lane {
         | Request::DeletedVersions { .. } => Lane::Bulk,
         _ => Lane::Request,
     }
+}
+
+/// Returns whether the node stops working on `request` once its caller has gone.
+fn is_cancellable(request: &Request) -> bool {
+    is_forward(request) || matches!(request, Request::Describe { with_digest: true, .. })
 }
 
 fn convert_error(error: raftsearch_transport::CallError) -> CallError {
@@ -207,7 +212,7 @@ async fn serve_forwarded_search(member: &Member, request: Request, deadline: Ins
     let response =
         match member.coordinator.serve_forwarded_search(&entry.routes, &call, (route, &delays), deadline).await {
             (reply, _) if version < FormatVersion::V6 => Response::Forward(Box::new(reply)),
-            (reply, delays) => Response::ForwardWithDelays(Box::new(reply), delays),
+            (reply, delays) => Response::ForwardWithDelays(delays, Box::new(reply)),
         };
     if response.estimate_byte_count() > MAX_FORWARDED_RESPONSE_BYTES { Response::TooLarge } else { response }
 }
@@ -229,13 +234,15 @@ fn register_coordinator_service(member: &Arc<Member>) {
             Request::Confirm(call) => return version_5_searches::answer_confirmation(service, call, responder, route),
             request => request,
         };
-        let is_search = is_forward(&request);
-        let cancellation = OptionFuture::from(is_search.then(|| responder.watch_lease(service.runtime.now())));
+        let cancellation =
+            OptionFuture::from(is_cancellable(&request).then(|| responder.watch_lease(service.runtime.now())));
         let is_write = get_proposal(&request).is_some();
         member.clone().runtime.spawn(async move {
             let handle_request = async {
                 match request {
-                    request if is_search => Box::pin(serve_forwarded_search(&member, request, deadline)).await,
+                    request if is_forward(&request) => {
+                        Box::pin(serve_forwarded_search(&member, request, deadline)).await
+                    }
                     Request::Relay { leader, group, action } => {
                         Box::pin(member.coordinator.relay_call(group, leader, action, deadline)).await
                     }

@@ -182,7 +182,7 @@ pub enum Response {
     /// The response to [`Request::ListSplits`], with the recovery epoch of the node's metadata.
     Splits(u64, Vec<SplitRoute>),
     /// The response to [`Request::ForwardWithDelays`], with what the node knows of slow nodes.
-    ForwardWithDelays(Box<ForwardReply>, Vec<SharedDelay>),
+    ForwardWithDelays(Vec<SharedDelay>, Box<ForwardReply>),
     /// The response to [`Request::MeasureDelay`].
     MeasureDelay,
 }
@@ -195,7 +195,7 @@ impl Response {
             Self::Confirm(reply) => reply.documents.iter().flatten().map(Document::estimate_byte_count).sum(),
             Self::Leader(Ok(reply)) => reply.document.as_deref().map_or(0, Document::estimate_byte_count),
             Self::Export(Some(reply)) => reply.documents.changed.iter().map(Document::estimate_byte_count).sum(),
-            Self::Forward(reply) | Self::ForwardWithDelays(reply, _) => {
+            Self::Forward(reply) | Self::ForwardWithDelays(_, reply) => {
                 reply.result.iter().flat_map(|response| &response.hits).map(Hit::estimate_byte_count).sum()
             }
             Self::Changes(Some(Ok(reply))) | Self::ChangesWithHistory(Some(Ok((reply, ..)))) => {
@@ -248,6 +248,9 @@ pub struct ForwardReply {
     pub clock: u64,
     /// The result of the search.
     pub result: raftsearch_model::Result<SearchResponse>,
+    /// The times of the search on the owner, from version 6 on.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::trace::deserialize_trace")]
+    pub trace: Option<crate::SearchTrace>,
 }
 
 /// The replicas that answered an earlier page of a search.
