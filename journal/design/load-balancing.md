@@ -1,6 +1,6 @@
 # Sharing searches by the speed of the nodes
 
-The product has the second design. The first is in `experiments/search-diversion`.
+[Node delays](node-delays.md) have replaced both designs, which are in `experiments/search-diversion` and `experiments/slowness-ramps`.
 
 ## Problem
 

@@ -51,7 +51,7 @@ pub struct Arguments {
     /// How long another node must be down before its replicas are rebuilt elsewhere.
     #[arg(long, value_name = "SECONDS", default_value_t = Tuning::default().replacement_delay.as_secs() as u32)]
     replacement_delay: u32,
-    /// Coordinate each search on the node that receives it, even in a large and busy zone with a slow network.
+    /// Coordinate each search on the node that receives it, even in a large and busy zone, or while the node is slow.
     #[arg(long)]
     no_time_slots: bool,
     /// Keep the cluster at this version, so that nodes can be rolled back, until `raftsearch upgrade --finish`.
