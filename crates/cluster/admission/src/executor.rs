@@ -5,6 +5,7 @@
 //! disk.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use metrics::{Counter, counter};
@@ -62,6 +63,8 @@ pub struct SearchExecutor {
     /// Cheap steps that wait for the disk. Fetches have their own slots, so that a search queues only once.
     disk_searches: Arc<Scheduler>,
     disk_fetches: Arc<Scheduler>,
+    /// The result of [`SearchExecutor::get_queue_delay`] in nanoseconds. Concurrent updates may lose a sample.
+    queue_delay_ns: AtomicU64,
     refusals: Counter,
 }
 
@@ -93,6 +96,7 @@ impl SearchExecutor {
                 .with_reserve(core_count)
                 .into(),
             disk_fetches: Scheduler::new(core_count * Pool::DISK_FETCH_THREADS_PER_CORE, MAX_OFFLOADED_WAIT, 0).into(),
+            queue_delay_ns: AtomicU64::new(0),
             refusals: counter!("raftsearch_admission_refusals_total", "kind" => "search"),
         }
     }
@@ -104,7 +108,7 @@ impl SearchExecutor {
 
     /// Returns how long the calls of ordinary tenants have lately waited for a worker.
     pub fn get_queue_delay(&self) -> Duration {
-        Duration::ZERO
+        Duration::from_nanos(self.queue_delay_ns.load(Relaxed))
     }
 
     /// Waits for a worker for about 1 ms of the calls of several tenants, none of which is over its share.
@@ -121,9 +125,13 @@ impl<'a> StepRunner<'a> {
 
     /// Waits for the tenant's share of the shared workers, which the first step on a node's replicas needs.
     pub async fn acquire_inline_slot(self) -> Result<SearchPermit<'a>, ExecutionError> {
+        let SearchExecutor { runtime, queue_delay_ns, .. } = self.executor;
+        let start = runtime.now();
         let slot = self.acquire_slot(&self.executor.inline).await?;
         // Everything else goes first, so that a backlog forms in the scheduler and not in the sockets.
-        self.executor.runtime.tasks.yield_to_io().await;
+        runtime.tasks.yield_to_io().await;
+        let delay_ns = (runtime.now() - start).as_nanos() as u64;
+        queue_delay_ns.store(delay_ns.midpoint(queue_delay_ns.load(Relaxed)), Relaxed);
         Ok(slot)
     }
 

@@ -63,6 +63,11 @@ impl NodeDelays {
         Duration::from_nanos(self.usual_delay_ns.load(Relaxed))
     }
 
+    /// Returns the delay above which a node is slow.
+    pub fn get_slow_delay(&self) -> Duration {
+        self.get_usual_delay() * SLOW_FACTOR + SLOW_MARGIN
+    }
+
     /// Returns the delay of `node`, unless it has not been observed lately.
     pub fn get_delay(&self, node: NodeId, now: Instant) -> Option<Duration> {
         let entry = self.get_entry(node);
@@ -95,14 +100,14 @@ impl NodeDelays {
     pub fn record_batch(&self, node: NodeId, delay: Duration, now: Instant) {
         let usual_delay = self.get_usual_delay();
         // One slow node must not make its own delay the usual one.
-        let sample = delay.min(usual_delay * SLOW_FACTOR + SLOW_MARGIN);
+        let sample = delay.min(self.get_slow_delay());
         self.usual_delay_ns.store(((usual_delay * (SMOOTHING - 1) + sample) / SMOOTHING).as_nanos() as u64, Relaxed);
         self.set_delay(node, (delay + self.get_delay(node, now).unwrap_or(usual_delay)) / 2, now);
     }
 
     /// Records that `node` answers no calls, which makes it slow whatever the usual delay is.
     pub fn record_stall(&self, node: NodeId, now: Instant) {
-        self.set_delay(node, (self.get_usual_delay() * SLOW_FACTOR + SLOW_MARGIN) * 2, now);
+        self.set_delay(node, self.get_slow_delay() * 2, now);
     }
 
     /// Returns a deadline for measuring the delay of `node`, unless it is fresh or a measurement is in progress. Without

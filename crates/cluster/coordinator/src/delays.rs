@@ -31,8 +31,8 @@ impl Coordinator {
         self.cluster.is_node_alive(node) && self.check_load(node, now) != NodeLoad::Slow
     }
 
-    /// At cluster version 5, a delay only expires.
-    fn measure_delay(&self, node: NodeId, now: Instant) {
+    /// Starts to measure the delay of `node`, unless it is fresh. At cluster version 5, a delay only expires.
+    pub(crate) fn measure_delay(&self, node: NodeId, now: Instant) {
         if self.get_cluster_version() < FormatVersion::V6 {
             return;
         }
@@ -40,7 +40,16 @@ impl Coordinator {
         let (runtime, cluster, health) = (self.runtime.clone(), self.cluster.clone(), self.health.clone());
         self.search_metrics.delay_measurements.increment(1);
         self.runtime.spawn(async move {
-            let response = cluster.call(node, Request::MeasureDelay, deadline).await;
+            let mut call = cluster.call(node, Request::MeasureDelay, deadline);
+            let response = match runtime.timeout_at(now + health.delays.get_slow_delay(), &mut call).await {
+                Ok(response) => response,
+                Err(_) => {
+                    if health.delays.get_load(node, runtime.now()) != NodeLoad::Slow {
+                        health.delays.record_stall(node, runtime.now());
+                    }
+                    call.await
+                }
+            };
             let end = runtime.now();
             let is_answered = matches!(response, Ok(Response::MeasureDelay));
             health.delays.end_measurement(node, is_answered.then_some(end - now), end);

@@ -26,7 +26,7 @@ const MIN_ASKED_NODE_COUNT: usize = 3;
 /// A node coordinates its searches at once only while it receives at most this many search calls per second. A burst may
 /// exceed that by `MAX_CALL_CREDITS`, and a longer excess counts for up to `MAX_CALL_DEBT`, so that a stall does not end it.
 const MAX_DIRECT_CALL_RATE: f64 = 1000.0;
-const MAX_CALL_CREDITS: f64 = 32.0;
+const MAX_CALL_CREDITS: f64 = 16.0;
 const MAX_CALL_DEBT: f64 = 1000.0;
 /// An owner sends the searches that have missed their slots at most this often in one rotation of the owners.
 const LATE_ROUNDS_PER_ROTATION: u32 = 2;
@@ -140,7 +140,9 @@ impl TimeSlots {
         let is_late = self.compute_wait(slot, now).is_zero();
         self.grace_time.record_sample(is_late);
         self.late_searches.increment(is_late.into());
-        is_late && self.grace_time.get_estimate() < MAX_GRACE_TIME
+        is_late
+            && self.read_clock(now) < slot.get_end() + 2 * MAX_GRACE_TIME.as_nanos() as u64
+            && self.grace_time.get_estimate() < MAX_GRACE_TIME
     }
 
     /// Returns when the first calls of a search of `slot` leave. `owner_count` nodes own the slots.
@@ -186,8 +188,8 @@ mod tests {
 
     #[test]
     fn slots_start_with_the_first_searches_of_a_high_rate_even_if_those_bypass_the_node() {
-        assert_eq!(measure_start_delay(8, false), Some(8));
-        assert_eq!(measure_start_delay(0, true), Some(8));
+        assert_eq!(measure_start_delay(8, false), Some(4));
+        assert_eq!(measure_start_delay(0, true), Some(4));
         assert_eq!(measure_start_delay(1, false), None);
     }
 

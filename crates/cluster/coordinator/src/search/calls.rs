@@ -210,6 +210,8 @@ impl<'a, T> HedgedCalls<'a, T> {
         match event {
             Event::Hedged(call_index) => {
                 self.sent[call_index].state = CallState::Hedged;
+                // If the hedge wins, the call is cancelled before it shows its node's delay.
+                self.coordinator.measure_delay(self.sent[call_index].node, runtime.now());
                 *self.prepaid_call_count.get_or_insert(0) += 1;
                 self.has_new_hedges = true;
                 None

@@ -187,13 +187,11 @@ fn owners_learn_from_each_other_that_a_node_is_slow() {
         let (slow_node, entry_nodes) = zone.split_last().unwrap();
         network.set_conditions(create_link(100));
         harness.offer_searches(entry_nodes, 300, 300, FORWARDED).await;
-        for member in members.iter().filter(|member| member.id != slow_node.id) {
-            network.set_link_conditions(&slow_node.host, &member.host, create_link(40_000));
-        }
-        // The 11 owners have 48 ms, or 160 searches, for their first turns.
-        let hedge_count = harness.offer_searches(entry_nodes, 2000, 300, "raftsearch_search_hedges_total").await;
-        assert!((1..80).contains(&hedge_count), "hedge_count is {hedge_count}");
-        network.heal();
+        slow_node.host.pause();
+        // Each of the 11 other owners has two turns, with 13 searches each.
+        let hedge_count = harness.offer_searches(entry_nodes, 320, 300, "raftsearch_search_hedges_total").await;
+        assert!((1..11 * 13).contains(&hedge_count), "hedge_count is {hedge_count}");
+        slow_node.host.resume();
     });
 }
 
