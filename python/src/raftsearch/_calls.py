@@ -31,11 +31,14 @@ from ._types import (
     Identifier,
     Json,
     ReindexStatus,
+    Role,
+    RoleStatus,
     ScrollOptions,
     ScrollPage,
     SearchOptions,
     SearchResult,
     Selection,
+    ShardPage,
     SynonymRule,
     Text,
     Vector,
@@ -53,6 +56,7 @@ _DELETION_TIMEOUT_MS = 60_000
 _TENANT_PAGE_SIZE = 10_000
 _MAX_IDS_PER_REQUEST = 10_000
 _MAX_IMPORTED_VERSIONS = 1024
+_MAX_COPIED_KEYS = 500
 _BULK_TIMEOUT_MS = 30_000
 _MAX_TOKENS = 4096
 _MAX_UNCHANGED_RESOLUTIONS = 16
@@ -89,8 +93,16 @@ def _create_cancellation_error(name: str, info: CollectionInfo) -> RaftsearchErr
 
 
 def _parse_collection(body: Json) -> CollectionInfo:
-    reindex = body.get("reindex")
-    return parse_result(CollectionInfo, body | {"reindex": reindex and parse_result(ReindexStatus, reindex)})
+    parts = {"reindex": ReindexStatus, "role": RoleStatus}
+    parsed = {name: parse_result(result_type, body[name]) for name, result_type in parts.items() if body.get(name)}
+    return parse_result(CollectionInfo, body | parsed)
+
+
+def _parse_shard_page(page: Json) -> ShardPage:
+    lists: Json = {name: page.get(name, []) for name in ("hashes", "deleted_versions", "children")}
+    changes = [parse_result(DocumentChange, change) for change in page.get("changes", [])]
+    error = parse_error(page["error"]) if "error" in page else None
+    return parse_result(ShardPage, page | lists | {"changes": changes, "error": error})
 
 
 def _fetch_initial_token(cluster: Cluster, collection_path: str) -> Call[str]:
@@ -132,6 +144,7 @@ class ClusterCalls:
         max_shard_documents: int | None = None,
         analyzer: str = "standard",
         field_weights: Mapping[str, float] | None = None,
+        role: Role = "primary",
     ) -> Call[CollectionInfo]:
         """Create a collection. Repeating it with equal settings succeeds.
 
@@ -142,6 +155,7 @@ class ClusterCalls:
         # Nodes of release 0.3.0 refuse these fields.
         settings |= {} if vector_type == "f32" else {"vector_type": vector_type}
         settings |= {} if max_shard_documents is None else {"max_shard_documents": max_shard_documents}
+        settings |= {} if role == "primary" else {"role": role}
         if routing != "hash" or tenant_sizes:
             settings |= {"routing": routing, "tenant_sizes": dict(tenant_sizes or {})}
         body = encode_json(
@@ -272,6 +286,34 @@ class ClusterCalls:
         path = f"{_format_collection_path(name)}/shards"
         return list((yield from self._send("GET", path, digest=digest, tenant=tenant))["shards"])
 
+    def _get_role(self, name: str, *, tenant: Identifier | None = None) -> Call[RoleStatus]:
+        """Return the role of a collection or of its `tenant`, and the progress of its follower."""
+        path = f"{_format_collection_path(name)}/role"
+        return parse_result(RoleStatus, (yield from self._send("GET", path, tenant=_format_tenant(tenant))))
+
+    def _set_role(
+        self,
+        name: str,
+        role: Role,
+        *,
+        tenant: Identifier | None = None,
+        follower: str | None = None,
+        replaces: str | None = None,
+        if_role: Role | None = None,
+        if_change_id: str | None = None,
+    ) -> Call[RoleStatus]:
+        """Set the role of a collection or of its `tenant`. Afterward no write that the role rules out is applied."""
+        conditions = {"replaces": replaces, "if_role": if_role, "if_change_id": if_change_id}
+        path, body = (
+            f"{_format_collection_path(name)}/role",
+            encode_json({"role": role, "follower": follower, **conditions}),
+        )
+        return parse_result(RoleStatus, (yield from self._send("PUT", path, body, tenant=_format_tenant(tenant))))
+
+    def _report_progress(self, name: str, progress: Json) -> Call[None]:
+        """Store how far the follower of a standby has got."""
+        yield from self._send("PUT", f"{_format_collection_path(name)}/role/progress", encode_json(progress))
+
     def _set_alias(self, alias: str, collection: str) -> Call[None]:
         """Create an alias, or move it to another collection atomically."""
         yield from self._send("PUT", _format_alias_path(alias), encode_json({"collection": collection}))
@@ -291,6 +333,25 @@ class ClusterCalls:
     def _confirm_key(self, key_id: str) -> Call[None]:
         """Let an API key work again that a forced recovery or an upgrade has left unconfirmed."""
         yield from self._send("POST", f"{_format_key_path(key_id)}/confirm")
+
+    def _export_keys(self, *, tenant: str | None = None, collections: Sequence[str] | None = None) -> Call[Json]:
+        """Return `keys`, the API keys with the hashes of their secrets, and the ids of those that are `omitted`."""
+        check_list("collections", collections)
+        export: Json = {"keys": [], "omitted": []}
+        request: Json = {"tenant": tenant, "collections": collections}
+        while True:
+            page = yield from self._send("POST", "/v1/export_keys", encode_json(request))
+            export = {name: items + page[name] for name, items in export.items()}
+            if page["next"] is None:
+                return export
+            request["after"] = page["next"]
+
+    def _import_keys(self, keys: Sequence[Json], *, confirm: bool = False) -> Call[None]:
+        """Store exported API keys. Without `confirm`, they are refused until `confirm_key` is called."""
+        for start in range(0, len(keys), _MAX_COPIED_KEYS):
+            batch = list(keys[start : start + _MAX_COPIED_KEYS])
+            body = encode_json({"keys": batch, "confirm": [key["id"] for key in batch if confirm]})
+            yield from self._send("POST", "/v1/import_keys", body)
 
     def _revoke_key(self, key_id: str) -> Call[None]:
         """Revoke an API key, and return once no node accepts it."""
@@ -482,6 +543,28 @@ class CollectionCalls:
         changes = [parse_result(DocumentChange, change) for change in body["changes"]]
         return ChangesPage(changes, body["cursor"], body["has_more"])
 
+    def _read_shard_changes(
+        self,
+        shards: Iterable[str | Json] = (),
+        *,
+        start: Literal["beginning", "now"] | None = None,
+        tenant: Identifier | None = None,
+        hashes: bool = False,
+        range: str | None = None,
+        limit: int | None = None,
+        timeout_ms: int = _CHANGES_TIMEOUT_MS,
+    ) -> Call[list[ShardPage]]:
+        """Return a cursor for each shard with `start`, or else a page for each of `shards`.
+
+        An element of `shards` is a cursor, or the `ShardRead` of the HTTP interface. A shard's failure is in its page.
+        """
+        check_list("shards", shards)
+        reads = [{"cursor": read} if isinstance(read, str) else read for read in shards]
+        options = {"start": start, "tenant": tenant, "hashes": hashes, "range": range, "limit": limit}
+        request = encode_json({"shards": reads, "timeout_ms": timeout_ms, **options, **self._request_base64()})
+        body = yield from self._send("POST", "shard_changes", timeout_ms, request)
+        return [_parse_shard_page(page) for page in body["shards"]]
+
     def _delete_by_query(
         self, text: str | EllipsisType = ..., *, dry_run: bool = False, **selection: Unpack[Selection]
     ) -> Call[DeletionResult]:
@@ -585,10 +668,12 @@ class CollectionCalls:
         /,
         *,
         is_mutation: bool = False,
+        has_explicit_timeout: bool = False,
         **parameters: object,
     ) -> Call[Json]:
         send = self._cluster.send_mutation if is_mutation else self._cluster.send_idempotent
-        return send(Request(method, f"{self._path}/{route}", timeout_ms / 1000, body, parameters))
+        request = Request(method, f"{self._path}/{route}", timeout_ms / 1000, body, parameters)
+        return send(dataclasses.replace(request, has_explicit_timeout=has_explicit_timeout))
 
     def _query(self, route: str, body: Json, default_timeout_ms: int, is_mutation: bool = False) -> Call[Json]:
         """Send a selection with the session's tokens. If an alias has moved, forget those of its earlier collection."""
@@ -605,8 +690,9 @@ class CollectionCalls:
             if body.get("include_vector"):
                 overrides |= self._request_base64()
             content = encode_json(body | overrides, self._cluster.accepts_base64)
+            timeout_ms = body.get("timeout_ms", default_timeout_ms)
             return self._send(
-                "POST", route, body.get("timeout_ms", default_timeout_ms), content, is_mutation=is_mutation
+                "POST", route, timeout_ms, content, is_mutation=is_mutation, has_explicit_timeout="timeout_ms" in body
             )
 
         # The alias may move again after a resolution, so another follows as long as the last one changed the tokens.

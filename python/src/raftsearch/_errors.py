@@ -9,6 +9,7 @@ _TRANSIENT_CODES = frozenset(
 REJECTION_CODES = frozenset({"invalid_request", "not_found", "version_conflict", "idempotency_conflict", "too_large"})
 ERROR_CODES = _TRANSIENT_CODES.union(
     REJECTION_CODES,
+    {"not_primary"},
     {"invalid_token", "unauthenticated", "forbidden", "collection_not_found", "already_exists", "cursor_expired"},
 )
 
@@ -52,9 +53,11 @@ class ApiError(RaftsearchError):
         message: A description that names the field and the value.
         unreachable_shards: The affected shards, for `shards_unreachable` and `token_not_reached`.
         token: The log position at which a shard has refused a write, as for a `version_conflict`.
+        reason: A stable string that tells the causes of `code` apart, where it has several.
     """
 
     token: str | None = None
+    reason: str | None = None
 
     def __init__(self, code: str, message: str, unreachable_shards: Sequence[int] = ()) -> None:
         super().__init__(code, message)
@@ -79,6 +82,10 @@ class CursorExpiredError(ApiError):
     """The change feed cannot continue from the cursor without omitting a change."""
 
 
+class NotPrimaryError(ApiError):
+    """The collection or the tenant is a standby. The request was not applied."""
+
+
 class OutcomeUnknownError(ApiError):
     """The write may or may not have been applied."""
 
@@ -93,9 +100,10 @@ def parse_error(error: Mapping[str, Any]) -> ApiError:
         "version_conflict": VersionConflictError,
         "outcome_unknown": OutcomeUnknownError,
         "cursor_expired": CursorExpiredError,
+        "not_primary": NotPrimaryError,
     }
     result = classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))
-    result.token = error.get("token")
+    result.token, result.reason = error.get("token"), error.get("reason")
     return result
 
 

@@ -162,6 +162,21 @@ class ReindexStatus:
     routing: Literal["hash", "tenant"] = "hash"
 
 
+Role = Literal["primary", "standby"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoleStatus:
+    """The role of a collection or a tenant. `progress` is the last report of a standby's follower."""
+
+    role: Role
+    is_fenced: bool
+    change_id: str | None = None
+    follower: str | None = None
+    progress: Json | None = None
+    last_purge_index: int | None = None
+
+
 @dataclass(frozen=True, kw_only=True)
 class CollectionInfo:
     """A collection's settings. Only `get_collection` returns `document_count`.
@@ -185,6 +200,7 @@ class CollectionInfo:
     reindex: ReindexStatus | None = None
     reindex_error: str | None = None
     reindex_recommendation: str | None = None
+    role: RoleStatus | None = None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -303,6 +319,22 @@ class DeletionResult(int):
 
 
 @dataclass(frozen=True)
+class ShardPage:
+    """One shard's result of `read_shard_changes`. After a split, the cursors in `children` replace `cursor`."""
+
+    shard: int
+    cursor: str
+    token: str
+    has_more: bool
+    changes: list[DocumentChange]
+    hashes: list[Json]
+    deleted_versions: list[Json]
+    children: list[str]
+    range: str | None = None
+    error: ApiError | None = None
+
+
+@dataclass(frozen=True)
 class ChangesPage:
     """A page of the change feed. Without `has_more`, the reader has every write acknowledged before the call."""
 
@@ -312,7 +344,17 @@ class ChangesPage:
 
 
 _Result = TypeVar(
-    "_Result", Chunk, DocumentChange, CollectionInfo, ReindexStatus, WriteResult, Document, Hit, SearchResult
+    "_Result",
+    Chunk,
+    DocumentChange,
+    CollectionInfo,
+    ReindexStatus,
+    RoleStatus,
+    ShardPage,
+    WriteResult,
+    Document,
+    Hit,
+    SearchResult,
 )
 
 

@@ -39,6 +39,7 @@ impl ClusterState {
             is_recovered.then_some(UnconfirmedCause::ForcedRecovery),
             ambiguous_ids.contains(id).then_some(UnconfirmedCause::AmbiguousFilter),
             inexact_ids.contains(id).then_some(UnconfirmedCause::InexactHiddenField),
+            self.key_copies.unconfirmed_ids.contains(id).then_some(UnconfirmedCause::Imported),
         ];
         causes.into_iter().flatten().collect()
     }

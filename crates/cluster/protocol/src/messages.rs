@@ -104,6 +104,17 @@ pub enum Request {
         /// The shards.
         shards: Vec<ShardId>,
     },
+    /// Reads a page of one replica for a reader with one cursor for each shard. It needs version 6.
+    Page {
+        /// The collection's first group.
+        collection: u64,
+        /// The shard.
+        shard: ShardId,
+        /// The log index that the replica must have applied.
+        minimum_index: LogIndex,
+        /// The query.
+        query: Arc<raftsearch_model::PageQuery>,
+    },
     /// Replaces [`Request::ForwardAtVersion`] from version 6.
     ForwardWithDelays {
         /// The search.
@@ -181,6 +192,8 @@ pub enum Response {
     NeedsVersion(FormatVersion),
     /// The response to [`Request::ListSplits`], with the recovery epoch of the node's metadata.
     Splits(u64, Vec<SplitRoute>),
+    /// The response to [`Request::Page`], or `None` if the node has no view to read.
+    Page(Option<Result<raftsearch_model::PageReply, FeedExpiry>>),
     /// The response to [`Request::ForwardWithDelays`], with what the node knows of slow nodes.
     ForwardWithDelays(Vec<SharedDelay>, Box<ForwardReply>),
     /// The response to [`Request::MeasureDelay`].
@@ -198,6 +211,7 @@ impl Response {
             Self::Forward(reply) | Self::ForwardWithDelays(_, reply) => {
                 reply.result.iter().flat_map(|response| &response.hits).map(Hit::estimate_byte_count).sum()
             }
+            Self::Page(Some(Ok(reply))) => reply.estimate_byte_count(),
             Self::Changes(Some(Ok(reply))) | Self::ChangesWithHistory(Some(Ok((reply, ..)))) => {
                 reply.changes.iter().map(DocumentChange::estimate_byte_count).sum()
             }

@@ -13,6 +13,7 @@ use raftsearch_model::{
 };
 use raftsearch_shard::WriteOrigin;
 
+use super::roles::check_search_role;
 use super::splits::{has_unknown_shard, iter_expected_tokens};
 use super::{Access, Context, depends_on_collection};
 use crate::Node;
@@ -101,7 +102,11 @@ impl Node {
             };
             let (routes, origin) = context.select_write_routes(collection, &entry.routes, key)?;
             let key = key.map(|key| RequestKey { origin: origin.as_ref().unwrap_or(key.origin), ..key });
-            let outcomes = member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
+            let mut outcomes =
+                member.coordinator.write_bulk(&routes, operations, &due_numbers, check, key, deadline).await;
+            if routes.has_standby() {
+                Box::pin(context.confirm_role_refusals(&routes, &mut outcomes)).await;
+            }
             if results.is_empty() {
                 results = outcomes;
             } else {
@@ -143,6 +148,7 @@ impl Node {
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
+            entry.routes.check_role(Some(&key.tenant))?;
             member.coordinator.get_document(&entry.routes, key, deadline).await
         };
         let read = context.run_on_collection(collection, |_| false, read);
@@ -164,6 +170,7 @@ impl Node {
         let key = &key;
         let read = |entry: Entry| async move {
             entry.routes.settings.check_key(key)?;
+            entry.routes.check_role(Some(&key.tenant))?;
             member.coordinator.get_document_and_token(&entry.routes, key, deadline).await
         };
         let read = context.run_on_collection(collection, |_| false, read);
@@ -190,6 +197,7 @@ impl Node {
             let converted = entry.routes.settings.convert_search(request)?;
             let request = converted.as_deref().unwrap_or(request);
             entry.routes.settings.check_search(request)?;
+            check_search_role(&entry.routes, request)?;
             let weighted = entry.routes.settings.add_default_weights(request, member.catalog.get_cluster_version());
             let request = weighted.as_deref().unwrap_or(request);
             let result = member.coordinator.search(&entry.routes, request, deadline).await;

@@ -17,6 +17,7 @@ mod pin_header;
 mod reindex;
 mod resource_header;
 mod restores;
+mod roles;
 mod search;
 mod splits;
 mod synonyms;
@@ -67,6 +68,8 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(keys::create_key, keys::list_keys))
         .routes(routes!(keys::revoke_key))
         .routes(routes!(keys::confirm_key))
+        .routes(routes!(keys::export_keys))
+        .routes(routes!(keys::import_keys))
         .routes(routes!(cluster::force_recovery))
         .routes(routes!(collections::list_collections))
         .routes(routes!(collections::create_collection, collections::get_collection, collections::drop_collection))
@@ -78,6 +81,8 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(restores::begin_restore))
         .routes(routes!(restores::publish_restore))
         .routes(routes!(restores::cancel_restore))
+        .routes(routes!(roles::get_role, roles::set_role))
+        .routes(routes!(roles::report_progress))
         .routes(routes!(reindex::resolve_tokens))
         .routes(routes!(collections::get_shards))
         .routes(routes!(export::export_shard))
@@ -91,6 +96,7 @@ fn declare_routes() -> OpenApiRouter<Arc<ServerState>> {
         .routes(routes!(documents::write_bulk))
         .routes(routes!(search::search_documents))
         .routes(routes!(changes::get_changes, changes::post_changes))
+        .routes(routes!(changes::post_shard_changes))
         .routes(routes!(synonyms::get_synonyms, synonyms::set_synonyms))
         .routes(routes!(data::get_documents))
         .routes(routes!(data::count_documents))

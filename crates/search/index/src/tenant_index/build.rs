@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
 
 use raftsearch_blockfile::{Corruption, ReadScope};
-use raftsearch_runtime::{HashMap, Reservation, Runtime};
+use raftsearch_runtime::{HashMap, MemoryBudget, MemoryUse, Reservation, Runtime};
 use raftsearch_vector::{TenantVectors, TenantVectorsWriter, VectorSpace};
 
 use super::keyword::{self, KeywordIndex};
-use super::maintenance::JOB_COUNT;
+use super::maintenance::{JOB_COUNT, compute_max_batch_bytes};
 use super::{Batch, MaskStore, Part, SegmentSet, TenantIndex, find_part};
 use crate::IndexError;
 use crate::segment::Segment;
@@ -16,6 +16,8 @@ use crate::source::Shared;
 
 /// A tenant with fewer rows is in few segments, and its entry would take more memory than its rows.
 const MIN_TENANT_ROWS: u32 = 16;
+/// With fewer rows, searching the postings of the segments is as fast.
+const MIN_KEYWORD_ROWS: u32 = 128;
 /// The build of a tenant is one step, which takes minutes at this size.
 const MAX_TENANT_ROWS: u32 = 32 << 20;
 /// A tenant gets a [`MaskStore`] from this many rows, if its parts have the second number on average.
@@ -46,6 +48,8 @@ pub(super) struct PlannedTenant {
     /// The end of the offsets.
     pub row_count: u32,
     pub parts: Vec<Part>,
+    /// About how many bytes the keyword index takes at most, or 0 if the tenant gets none.
+    pub keyword_bytes: u64,
 }
 
 impl PlannedTenant {
@@ -60,6 +64,12 @@ impl PlannedTenant {
             part.offset = self.row_count.next_multiple_of(64);
             self.row_count = part.offset + part.row_count;
         }
+    }
+
+    /// Returns about how many bytes the index takes at most.
+    fn estimate_bytes(&self, space: VectorSpace) -> u64 {
+        let row_bytes = TenantVectors::estimate_row_bytes(space).unwrap_or(0) as u64;
+        u64::from(self.row_count) * row_bytes + self.count_entry_bytes() + self.keyword_bytes
     }
 
     /// Returns the memory of the tenant's entry in a half-empty table.
@@ -78,7 +88,12 @@ pub(super) struct Plan {
 
 impl Plan {
     /// Plans the share of the tenants that belongs to job `job_index`.
-    pub fn new(segments: SegmentSet, space: VectorSpace, job_index: usize) -> Result<Self, Corruption> {
+    pub fn new(
+        segments: SegmentSet,
+        space: VectorSpace,
+        job_index: usize,
+        budget: &MemoryBudget,
+    ) -> Result<Self, Corruption> {
         let mut tenants = HashMap::<u64, PlannedTenant>::default();
         for (segment_index, segment) in (0..).zip(segments.iter()) {
             let Some(segment) = segment.upgrade() else { continue };
@@ -95,6 +110,7 @@ impl Plan {
                     row_count: partition.row_count,
                     offset,
                 });
+                tenant.keyword_bytes += keyword::estimate_bytes(partition);
                 (tenant.hash, tenant.row_count) = (partition.tenant_hash, offset.saturating_add(partition.row_count));
             }
         }
@@ -102,6 +118,7 @@ impl Plan {
         let mut tenants: Vec<_> = tenants.into_values().filter(is_indexed).collect();
         tenants.iter_mut().filter(|tenant| tenant.stores_masks()).for_each(PlannedTenant::align_parts);
         tenants.sort_unstable_by_key(|tenant| (tenant.row_count, Reverse(tenant.hash)));
+        fit_keyword_indexes(&mut tenants, space, budget);
         Ok(Self { segments, space, tenants: tenants.into_iter().skip(job_index).step_by(JOB_COUNT).collect() })
     }
 
@@ -111,15 +128,16 @@ impl Plan {
     }
 
     /// Returns the number of tenants of the next batch and about how many bytes it takes at most, or `None` at the end.
-    pub fn measure_batch(&self, input: &BuildInput<'_>) -> Option<(usize, u64)> {
-        let (_scope, row_bytes) = (ReadScope::enter(), TenantVectors::estimate_row_bytes(self.space).unwrap_or(0));
+    /// Only a batch of one tenant exceeds `max_bytes`.
+    pub fn measure_batch(&self, max_bytes: u64) -> Option<(usize, u64)> {
         let (mut tenant_count, mut byte_count) = (0, 0);
         for tenant in self.tenants.iter().rev() {
-            if byte_count >= BATCH_BYTES {
+            if byte_count >= BATCH_BYTES
+                || (tenant_count > 0 && byte_count + tenant.estimate_bytes(self.space) > max_bytes)
+            {
                 break;
             }
-            byte_count += u64::from(tenant.row_count) * row_bytes as u64 + tenant.count_entry_bytes();
-            byte_count += keyword::estimate_bytes(input, tenant);
+            byte_count += tenant.estimate_bytes(self.space);
             tenant_count += 1;
         }
         (tenant_count > 0).then_some((tenant_count, byte_count))
@@ -144,16 +162,33 @@ impl Plan {
         let keyword_bytes: u64 = keyword_indexes.iter().flatten().map(KeywordIndex::get_byte_count).sum();
         memory.resize(vector_bytes as u64 + keyword_bytes + entry_bytes);
         let batch = Arc::new(Batch { segments: self.segments.clone(), _memory: memory });
-        let create_entry = |((tenant, keyword), vectors): ((PlannedTenant, _), Option<TenantVectors>)| {
-            let parts = Arc::<[Part]>::from(&*tenant.parts);
-            let masks = tenant
-                .stores_masks()
-                .then(|| Box::new(MaskStore::new(parts.clone(), vectors.clone(), input.runtime.memory.clone())));
-            let index =
-                TenantIndex { row_count: tenant.row_count, keyword, vectors, batch: batch.clone(), parts, masks };
-            Ok((tenant.hash, Arc::new(index)))
-        };
+        let create_entry =
+            |((tenant, keyword), vectors): ((PlannedTenant, Option<KeywordIndex>), Option<TenantVectors>)| {
+                let parts = Arc::<[Part]>::from(&*tenant.parts);
+                let get_ranks = || keyword.as_ref().map(KeywordIndex::get_row_ranks).unwrap_or_default();
+                let masks = tenant.stores_masks().then(|| {
+                    Box::new(MaskStore::new(parts.clone(), vectors.clone(), get_ranks(), input.runtime.memory.clone()))
+                });
+                let index =
+                    TenantIndex { row_count: tenant.row_count, keyword, vectors, batch: batch.clone(), parts, masks };
+                Ok((tenant.hash, Arc::new(index)))
+            };
         tenants.into_iter().zip(keyword_indexes).zip(vectors).map(create_entry).collect()
+    }
+}
+
+/// Cancels the keyword indexes that do not fit beside the vectors of all `tenants`, which are sorted by size. Vectors
+/// save more time per byte, and so do the keywords of larger tenants.
+fn fit_keyword_indexes(tenants: &mut [PlannedTenant], space: VectorSpace, budget: &MemoryBudget) {
+    let vector_bytes: u64 = tenants.iter().map(|tenant| tenant.estimate_bytes(space) - tenant.keyword_bytes).sum();
+    let mut free_bytes = budget.get_share_bytes(MemoryUse::TenantIndexes).saturating_sub(vector_bytes);
+    for tenant in tenants.iter_mut().rev() {
+        let fits =
+            tenant.keyword_bytes <= free_bytes && tenant.estimate_bytes(space) <= compute_max_batch_bytes(budget);
+        if !fits || tenant.row_count < MIN_KEYWORD_ROWS {
+            tenant.keyword_bytes = 0;
+        }
+        free_bytes -= tenant.keyword_bytes;
     }
 }
 
