@@ -40,3 +40,14 @@ Replicas that are dead or unavailable keep their doubling penalty, because only 
 | A late batch | Hedges for 5% of the calls | Hedges for 5% of the batches |
 
 The price is that a zone of 12 nodes on a fast network now also waits for slots, from 1,000 searches/s on.
+
+## What failed
+
+- **A hedge that wins hid its node.** It cancelled the late batch before that showed a delay or a silence. A hedge now starts a measurement.
+- **Passing on every late search** failed searches when all links took 85 ms, because it added two hops. Only a search that is at most 16 ms late is passed on.
+- **A sudden start still fails searches** (open). In the simulator, a zone of 12 nodes gets 8,000 searches/s at once, on a network that drops what exceeds 60,000 frames/s
+  and a queue of 5 ms. With a burst of 32 calls, 3,197 of 12,000 searches failed. With 16 and the two changes above, 665 did. The frames stayed at about 4 per search, so nothing multiplies
+  them. Probably the first searches, which each node sends directly, overflow the queue, and the retransmissions then collide. To forward every wide search, and to let a quiet
+  owner send at once, would remove that burst for one more round trip when idle. `known_issue_sudden_start_on_a_network_that_drops_frames_fails_no_search` is the test. Release 0.5.0 was not run in it.
+
+The simulator shows the rest: a slow survivor of a zone's loss fails none of 6,000 searches, where 4,350 had failed. None of this has run on separate machines.

@@ -39,3 +39,25 @@ and holds for any hit that is not among them. Before, a shard with any entry in 
 
 **Promise 4: no shard is dropped silently.** A round only carries calls. One that is refused, lost or unanswered leaves its shards missing in its
 own search, whose check of the coverage is unchanged.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| A round that gathers for all of its searches, with single calls beside it for whatever it misses | The prototype did this. It needs equal shards in all searches, so it excludes `tenant` routing and repetitions, and leaves two paths |
+| One reply per batch, which declines slow calls | A declined call costs another round trip, and its interrupted work. Parts cost a few lines in the transport |
+| A timer for the confirming round | It waits either too long or too little. A round that waits for its searches' next polls needs none |
+| A CPU timer for one search in 16, at any rate | **It failed.** At a low rate the loads were so noisy that placement missed a hot shard. The interval now grows with the rate |
+| Waking a search for each reply after a hedge | **It failed.** In one seed, a late node raised the batches of 20 searches from 14 to 50. A gather now wakes when its unhedged calls are answered |
+| A fixed-width encoding of the candidates | Not built. In the profile below, encoding and decoding the replies took 6% of the workers' time |
+
+## Measurements
+
+The machine was shared, with a load average of about 100 on 32 cores. So these runs give counts and CPU times, but no latencies.
+
+**Three nodes** with 50,000 documents at 1,000 searches/s with writes ran beside release 0.5.0 on the same four cores. In three runs, an operation
+took 1,075, 662 and 844 µs against 1,063, 654 and 853. Such searches are local, and use no batch.
+
+**The test bed,** `benchmarks/fan_out.py`, needs 2,000 searches/s before release 0.5.0 uses slots, which that machine could not serve. With
+[the lower threshold](node-delays.md#bounding-the-frames), 40,000 documents and bursts of 31 searches, one run served 1,291 of 1,300 searches/s. A search took 12.7
+frames, 0.45 hedged calls and 3.8 ms of the workers' time, of which the index had 34%, waiting for socket events 12%, the coordinator 9%, its rounds 7% and HTTP 7%.

@@ -89,6 +89,9 @@ impl Round {
     }
 }
 
+/// A round, and when it leaves.
+type ScheduledRound = (Arc<Round>, Instant);
+
 /// A round that waits until this and its clones are dropped.
 #[derive(Clone)]
 struct HeldRound {
@@ -101,8 +104,8 @@ pub(crate) struct Rounds {
     runtime: Runtime,
     cluster: Arc<dyn Cluster>,
     health: Arc<NodeHealth>,
-    /// The latest round that waits for no timer, and the latest one that waits for the end of a slot, with their send times.
-    latest_rounds: [Mutex<Option<(Arc<Round>, Instant)>>; 2],
+    /// The latest round that waits for no timer, and the latest one that waits for the end of a slot.
+    latest_rounds: [Mutex<Option<ScheduledRound>>; 2],
     batches: Counter,
     batched_calls: Counter,
     pub hedges: Counter,
