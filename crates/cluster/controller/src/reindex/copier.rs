@@ -320,8 +320,9 @@ impl<'a> Copier<'a> {
             let count = page.changes.len().min(config.tuning.reindex_batch_size);
             let (changes, deleted_versions) =
                 (page.changes.drain(..count).collect(), std::mem::take(&mut page.deleted_versions));
+            let (executor, latest_start) = (&self.context.service.executor, runtime.now() + MAX_THROTTLE_DELAY);
             let _permit = match is_throttled {
-                true => coordinator.bulk_throttle.acquire_permit(count, runtime.now() + MAX_THROTTLE_DELAY).await,
+                true => executor.acquire_bulk_slot(target.routes.first_group, count, 0, latest_start).await,
                 false => None,
             };
             let (batch, start) = (Import { changes, deleted_versions, ..page }, runtime.now());
