@@ -66,6 +66,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [One memory budget per node](design/memory-budget.md)
 - [Metadata columns](design/metadata-columns.md)
 - [Moves under load](design/moves-under-load.md)
+- [Choosing nodes by their delays](design/node-delays.md)
 - [What a search costs outside the index](design/node-search-path.md)
 - [Online splits](design/online-splits.md)
 - [Authentication between peers](design/peer-tls.md)
