@@ -3,7 +3,7 @@
 //! - One queue shares the cores between tenants by their CPU time. Clients' requests enter it through [`Admission`], and
 //!   the steps of searches and writes through [`SearchExecutor`], which also moves costly searches off the shared workers.
 //! - [`PageLimiter`] bounds the memory of the pages of documents that are being read.
-//! - [`NodeHealth`] and [`Penalty`] steer calls away from slow peers, and limit the hedges.
+//! - [`NodeDelays`] and [`Penalty`] steer calls away from slow peers and unavailable replicas. [`NodeHealth`] limits the hedges.
 //!
 //! Invariant: a decision changes only when and where a request runs, or refuses it before it has an effect.
 //!
@@ -11,6 +11,7 @@
 
 mod executor;
 mod hedging;
+mod node_delays;
 mod node_health;
 mod page_limiter;
 mod penalty;
@@ -22,9 +23,10 @@ mod write_quotas;
 
 pub use executor::{ExecutionError, SearchExecutor, SearchPermit, StepKind, StepRunner};
 pub use hedging::{Hedge, StepProgress};
+pub use node_delays::{NodeDelays, NodeLoad, is_far_behind};
 pub use node_health::NodeHealth;
 pub use page_limiter::PageLimiter;
-pub use penalty::{Cause, Penalty};
+pub use penalty::Penalty;
 pub use requests::{Access, Admission, Bottleneck, Permit};
 pub use tenant_latencies::{TenantLatencies, TenantLatency};
 pub use tuning::search_cost;
