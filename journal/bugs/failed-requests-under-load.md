@@ -74,7 +74,7 @@ In that run, 13 failures were `shards_unreachable` and the others 429. In the ro
 **No fix was tried.** A node would have to pass whole searches on to zones with room, and must not when all are busy. Two earlier designs that divert more [gained nothing or fed themselves](../design/load-balancing.md), so this is no small change.
 It was not shown that a perfect balance would have served these runs, since the slow node must still answer its clients and apply its writes.
 
-**Test.** `slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone` was an expected failure in the simulator, until slow nodes [passed their searches on](../design/node-delays.md). It delays one survivor's tasks, which limits the searches that its slots complete.
+**Test.** `known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone` is an expected failure in the simulator, [although slow nodes now pass their searches on](../design/node-delays.md#what-failed). It delays one survivor's tasks, which limits the searches that its slots complete.
 The same load fails through that node, and is not refused through the other survivor. It covers the first cause only.
 
 ## The other failures

@@ -11,6 +11,7 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | An election beside a newer, uncommitted log | `known_issue_a_restarted_majority_does_not_wait_for_an_uncommitted_write` |
 | Revocations after drained nodes have exited | `known_issue_revocation_needs_no_drained_node_that_has_exited_while_a_member_was_down` |
 | A [sudden start](../design/node-delays.md#what-failed) on a network that drops frames | `known_issue_sudden_start_on_a_network_that_drops_frames_fails_no_search` |
+| A slow survivor of the loss of a zone | `known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone` |
 | The move of an only replica | `known_issue_default_timeout_suffices_while_the_only_replica_moves_behind_a_slow_link` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |

@@ -49,5 +49,8 @@ The price is that a zone of 12 nodes on a fast network now also waits for slots,
   and a queue of 5 ms. With a burst of 32 calls, 3,197 of 12,000 searches failed. With 16 and the two changes above, 665 did. The frames stayed at about 4 per search, so nothing multiplies
   them. Probably the first searches, which each node sends directly, overflow the queue, and the retransmissions then collide. To forward every wide search, and to let a quiet
   owner send at once, would remove that burst for one more round trip when idle. `known_issue_sudden_start_on_a_network_that_drops_frames_fails_no_search` is the test. Release 0.5.0 was not run in it.
+- **A slow survivor of a zone's loss still refuses searches** (open). With the admission of release 0.5.0, passing searches on took its failures in the simulator from 4,350 of 6,000 to none. With the fair
+  queue, 4,858 to 4,989 fail in four seeds. From the code: once that queue has a backlog, a new request needs a worker's slot before it reaches the coordinator, and on the slow node those slots
+  limit the rate, so the backlog stays. A search that will be passed on should count toward the windows, but wait for no slot.
 
-The simulator shows the rest: a slow survivor of a zone's loss fails none of 6,000 searches, where 4,350 had failed. None of this has run on separate machines.
+None of this has run on separate machines.
