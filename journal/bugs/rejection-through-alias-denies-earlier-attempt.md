@@ -7,7 +7,7 @@ collection that the vector fits, and the delayed attempt overwrote an acknowledg
 
 **Cause.** The clients took every 400 for the result of all attempts. No shard records a rejection by the collection's settings, and those change with the alias.
 
-**Fix.** The message of such a rejection through an alias ends in `Error::ALIAS_REJECTION_SUFFIX`. The clients count it only for its own attempt, so an earlier unknown
+**Fix.** Such a rejection through an alias has the reason `alias_target`. The clients count it only for its own attempt, so an earlier unknown
 outcome stays unknown. That also covers an applied write that the new collection rejects at cluster version 2.
 
 Recording the rejection was not chosen, because a retry after the move is meant to apply the rejected lines. Doing the same for every 400 would make any invalid row of an

@@ -32,7 +32,6 @@ const DELETION_TIMEOUT_MS = 60_000;
 const MAX_IDS_PER_REQUEST = 10_000;
 const NON_SELECTING_FIELDS = new Set(["timeout_ms", "tokens"]);
 const NON_NULL_DELETION_FIELDS = new Set(["text", "filter", "dry_run"]);
-const UNKNOWN_ROUTE_PREFIX = "no route has the path";
 
 /** A handle for the documents of a collection or an alias. */
 export class Collection {
@@ -106,8 +105,7 @@ export class Collection {
         parameters: { ...convertFields("options", options), ...this.#selectEncoding() },
       });
     } catch (error) {
-      if (error instanceof ApiError && error.code === "not_found" && !error.message.startsWith(UNKNOWN_ROUTE_PREFIX))
-        return null;
+      if (error instanceof ApiError && error.code === "not_found" && error.reason !== "unknown_route") return null;
       throw error;
     }
   }

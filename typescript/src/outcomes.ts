@@ -25,7 +25,6 @@ const REJECTION_CODES: readonly ErrorCode[] = [
   "too_large",
 ];
 /** Another attempt of a write with this rejection may fit another collection of its alias. */
-const ALIAS_REJECTION_SUFFIX = " (in the alias's current collection)";
 const PROXY_CODES: Record<number, ErrorCode> = {
   401: "unauthenticated",
   403: "forbidden",
@@ -90,7 +89,7 @@ export function rankOutcome(outcome: Outcome): Rank {
   if (!(outcome instanceof RaftsearchError)) return Rank.Committed;
   if (!(outcome instanceof ApiError)) return Rank.NotSent;
   if (outcome.code === "outcome_unknown") return Rank.Unknown;
-  const isFinal = REJECTION_CODES.includes(outcome.code) && !outcome.message.endsWith(ALIAS_REJECTION_SUFFIX);
+  const isFinal = REJECTION_CODES.includes(outcome.code) && outcome.reason !== "alias_target";
   return isFinal && !(outcome instanceof ProxyError) ? Rank.Rejected : Rank.Refused;
 }
 

@@ -75,7 +75,7 @@ export class Session {
         const isRefused = error instanceof ApiError && (error.code === "invalid_token" || tokens.length > MAX_TOKENS);
         if (!isRefused || tokens.length === 0) throw error;
         // A resolution that changed no token has met the alias back at their collection, if they are foreign again.
-        const isForeign = tokens.some((token) => error.message.includes(`"${token}", which is not from collection`));
+        const isForeign = error.reason === "other_collection";
         if (isUnchanged && (!isForeign || ++unchangedCount === MAX_UNCHANGED_RESOLUTIONS)) throw error;
         let resolved: string[] = [];
         for (let start = 0; start < tokens.length; start += MAX_TOKENS) {

@@ -62,7 +62,6 @@ _MAX_TOKENS = 4096
 _MAX_UNCHANGED_RESOLUTIONS = 16
 _REINDEX_POLL_INTERVAL = 0.25
 _BULK_REQUEST_BYTES = 4 << 20
-_UNKNOWN_ROUTE_PREFIX = "no route has the path"
 
 
 def _format_collection_path(name: str) -> str:
@@ -443,7 +442,7 @@ class CollectionCalls:
         try:
             return parse_result(Document, (yield from self._cluster.send_idempotent(request)))
         except ApiError as error:
-            if error.code == "not_found" and not error.message.startswith(_UNKNOWN_ROUTE_PREFIX):
+            if error.code == "not_found" and error.reason != "unknown_route":
                 return None
             raise
 
@@ -704,8 +703,7 @@ class CollectionCalls:
                     raise
                 if tokens == previous_tokens:
                     unchanged_count += 1
-                    is_foreign = any(f'"{token}", which is not from collection' in error.message for token in tokens)
-                    if not is_foreign or unchanged_count == _MAX_UNCHANGED_RESOLUTIONS:
+                    if error.reason != "other_collection" or unchanged_count == _MAX_UNCHANGED_RESOLUTIONS:
                         raise
                 resolved: list[str] = []
                 try:

@@ -54,10 +54,12 @@ class ApiError(RaftsearchError):
         unreachable_shards: The affected shards, for `shards_unreachable` and `token_not_reached`.
         token: The log position at which a shard has refused a write, as for a `version_conflict`.
         reason: A stable string that tells the causes of `code` apart, where it has several.
+        stored: The source version of the reason `already_copied`, or the generation of `copy_generation`.
     """
 
     token: str | None = None
     reason: str | None = None
+    stored: int | None = None
 
     def __init__(self, code: str, message: str, unreachable_shards: Sequence[int] = ()) -> None:
         super().__init__(code, message)
@@ -103,7 +105,7 @@ def parse_error(error: Mapping[str, Any]) -> ApiError:
         "not_primary": NotPrimaryError,
     }
     result = classes.get(error["code"], ApiError)(error["code"], error["message"], error.get("unreachable_shards", ()))
-    result.token, result.reason = error.get("token"), error.get("reason")
+    result.token, result.reason, result.stored = error.get("token"), error.get("reason"), error.get("stored")
     return result
 
 

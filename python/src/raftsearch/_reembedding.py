@@ -1,6 +1,5 @@
 """Copies a collection into one with another embedding model, while edits continue."""
 
-import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import astuple, dataclass
@@ -17,7 +16,6 @@ _CHECK_PAGE_SIZE = 256
 _MAX_RESOLVED_TOKENS = 8192
 _UNKNOWN_HASH = ".AAAA"
 _LOST_WRITES_MESSAGE = "`target` has lost the writes that `cursor` follows"
-_GENERATION_PATTERN = re.compile(r"generation (\d+) has begun")
 
 
 @dataclass
@@ -107,8 +105,8 @@ def reembed_documents(
     def write_copies(lines: list[BulkLine]) -> dict[int, ApiError]:
         """Return the version conflicts by line index, and raise any other error."""
         conflicts = send_copies(lines, None)
-        # Below cluster version 5 the cursor is in the URL, whose length a proxy limits, so only these lines have it.
-        indexes = [index for index, error in conflicts.items() if "was already copied" in error.message]
+        # The cursor can be long, so only these lines are sent with it.
+        indexes = [index for index, error in conflicts.items() if error.reason == "already_copied"]
         if indexes and state.target_empty_at:
             for index in indexes:
                 del conflicts[index]
@@ -128,8 +126,8 @@ def reembed_documents(
             if not isinstance(error, VersionConflictError):
                 raise _convert_lost_token_error(error)
             conflicts[index] = error
-            if (match := _GENERATION_PATTERN.search(error.message)) and int(match[1]) > int(state.generation or 0):
-                state.generation = match[1]
+            if error.reason == "copy_generation" and (error.stored or 0) > int(state.generation or 0):
+                state.generation = str(error.stored)
                 # Without a token from `begin_copy`, the cluster may have nodes that refuse `copy_token`.
                 state.generation_token = state.generation_token and (error.token or "")
         return conflicts
@@ -157,14 +155,14 @@ def reembed_documents(
     def resolve_conflict(line: BulkLine, conflict: ApiError) -> bool:
         """Return whether to send `line` again, because a later copy has fenced it although it is current."""
         nonlocal has_more
-        if f"version {line['source_version']} was already copied" in conflict.message:
+        if (conflict.reason, conflict.stored) == ("already_copied", line["source_version"]):
             if line["op"] == "put" and not is_target_readable():
                 message = f"id {line['id']!r} was edited or deleted in `target` after an earlier copy; if `target` was "
                 message += "emptied, call without `cursor` and with an API key that has the action `search` on it"
                 raise VersionConflictError(conflict.code, message)
             return False
         current = source.get(line["id"], tenant=line["tenant"])
-        is_fenced = bool(_GENERATION_PATTERN.search(conflict.message))
+        is_fenced = conflict.reason == "copy_generation"
         if (current and current.version) != (line["source_version"] if line["op"] == "put" else None):
             # The target may lack the document until a later page brings its change.
             has_more |= is_fenced
@@ -253,7 +251,7 @@ def _check_target_writes(
 
 
 def _convert_lost_token_error(error: ApiError) -> ApiError:
-    is_lost = error.code == "invalid_token" and "forced recovery" in error.message
+    is_lost = error.code == "invalid_token" and error.reason == "lost_history"
     return CursorExpiredError("cursor_expired", _LOST_WRITES_MESSAGE) if is_lost else error
 
 

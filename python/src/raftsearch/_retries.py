@@ -45,7 +45,6 @@ _MAX_DELAY = 1.0
 _KEY_RETENTION = 600.0
 _NOT_SENT_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout, httpx.ProxyError)
 # Another attempt of a write with this rejection may fit another collection of its alias.
-_ALIAS_REJECTION_SUFFIX = " (in the alias's current collection)"
 _FIRST_BASE64_VERSION = 4
 _FIRST_BODY_CURSOR_VERSION = 5
 _DIRECT_EXTENSION = "raftsearch_is_direct"
@@ -356,6 +355,6 @@ def _rank_outcome(outcome: Outcome) -> int:
     if isinstance(outcome, ProxyError):
         return 1
     if isinstance(outcome, ApiError):
-        is_final = outcome.code in REJECTION_CODES and not outcome.message.endswith(_ALIAS_REJECTION_SUFFIX)
+        is_final = outcome.code in REJECTION_CODES and outcome.reason != "alias_target"
         return 3 if is_final else 2 if outcome.code == "outcome_unknown" else 1
     return 0

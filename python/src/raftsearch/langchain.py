@@ -206,14 +206,7 @@ class RaftsearchVectorStore(VectorStore):
         # The nearest vector may be that of a chunk.
         if "include_chunks" not in options or (options.get("include_vector") and options["include_chunks"] == 0):
             options["include_chunks"] = 1
-        try:
-            result = self._session.search(text, vector=vector, limit=limit, **options)
-        except ApiError as error:
-            if "unknown field `include_chunks`" not in error.message:
-                raise
-            # Release 0.3.0 has no chunks.
-            del options["include_chunks"]
-            result = self._session.search(text, vector=vector, limit=limit, **options)
+        result = self._session.search(text, vector=vector, limit=limit, **options)
         check_coverage(result.unreachable_shards)
         return result.hits
 

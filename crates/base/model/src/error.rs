@@ -80,6 +80,7 @@ impl fmt::Display for ErrorCode {
 }
 
 /// Which of the causes of its [`ErrorCode`] an [`Error`] has. Later releases may add reasons.
+// Clients of release 0.5.0 read most of these from the message, so those messages keep their wording.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorReason {
@@ -87,11 +88,35 @@ pub enum ErrorReason {
     Deletions,
     /// For `cursor_expired`: a reindex has replaced the cursor's shards.
     Generation,
-    /// For `cursor_expired`: the collection may lack changes that the cursor has passed, or is another collection.
+    /// For `cursor_expired`: the collection may lack changes that the cursor has passed, or is another collection. For
+    /// `invalid_token`: a forced recovery or a rollback has lost the token's write.
     LostHistory,
+    /// For `invalid_token`: the token is from another collection, such as an earlier one of the alias.
+    OtherCollection,
+    /// For `not_found`: no route has the path.
+    UnknownRoute,
+    /// For a write that is invalid: it does not fit the alias's current collection. An earlier attempt may have fit another.
+    AliasTarget,
+    /// For `version_conflict`: the `source_version` in `stored` was already copied.
+    AlreadyCopied,
+    /// For `version_conflict`: the later `copy_generation` in `stored` has begun.
+    CopyGeneration,
+    /// For the `invalid_request` of an export: the shard has been split into `children`.
+    ShardSplit,
+    /// For the `outcome_unknown` of a forced recovery: the message names recovered groups, which a later report may omit.
+    RecoveredGroups,
     /// A reason of a later release. No node sends it.
     #[serde(other)]
     Unknown,
+}
+
+/// The value that belongs to an [`ErrorReason`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorDetail {
+    /// The stored number that a write has conflicted with.
+    Stored(u64),
+    /// The shards into which a shard has been split.
+    Children([ShardId; 2]),
 }
 
 /// A failed request.
@@ -110,26 +135,30 @@ pub struct Error {
     /// The cause, where `code` has several. No peer message has it.
     #[serde(skip)]
     pub reason: Option<ErrorReason>,
+    /// The value that belongs to `reason`. No peer message has it.
+    #[serde(skip)]
+    pub detail: Option<Box<ErrorDetail>>,
 }
 
 impl Error {
-    /// Ends the message of a write that does not fit an alias's current collection. Another attempt may fit another one.
-    pub const ALIAS_REJECTION_SUFFIX: &str = " (in the alias's current collection)";
-
-    /// Follows each group that a failed recovery has recovered. The report of a repeated request omits that group.
-    pub const RECOVERED_GROUP_INFIX: &str = " is recovered, and may have lost the versions above ";
-
-    /// The start of the message by which clients tell the `not_found` of a path from that of a document, in every release.
-    pub const UNKNOWN_ROUTE_PREFIX: &str = "no route has the path";
-
     /// Creates an error that names no shards.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), unreachable_shards: Vec::new(), token: None, reason: None }
+        Self { code, message: message.into(), unreachable_shards: Vec::new(), token: None, reason: None, detail: None }
     }
 
     /// Returns the error with `reason`.
     pub fn with_reason(self, reason: ErrorReason) -> Self {
         Self { reason: Some(reason), ..self }
+    }
+
+    /// Returns the error with `reason`, and the `detail` that belongs to it.
+    pub fn with_detail(self, reason: ErrorReason, detail: ErrorDetail) -> Self {
+        Self { reason: Some(reason), detail: Some(Box::new(detail)), ..self }
+    }
+
+    /// Returns the children of the shard whose export has failed, if a split is the cause.
+    pub fn get_children(&self) -> Option<[ShardId; 2]> {
+        if let ErrorDetail::Children(children) = **self.detail.as_ref()? { Some(children) } else { None }
     }
 
     /// Creates an [`ErrorCode::InvalidRequest`] error.

@@ -175,18 +175,3 @@ pub struct SplitResult {
     /// The two new shards. The first has the lower routing keys.
     pub shards: Vec<u32>,
 }
-
-impl SplitResult {
-    /// Precedes the children in the message of [`Self::create_export_error`].
-    const CHILDREN_PREFIX: &str = "has been split into the shards ";
-
-    /// Returns the error for the export of `parent`, which has been split into `children`.
-    pub fn create_export_error(parent: u32, children: [u32; 2]) -> Error {
-        Error::invalid_request(format!("`shard` is {parent}, which {}{children:?}", Self::CHILDREN_PREFIX))
-    }
-
-    /// Returns the children if `message` contains that of [`Self::create_export_error`].
-    pub fn parse_export_error(message: &str) -> Option<[u32; 2]> {
-        serde_json::from_str(message.split_once(Self::CHILDREN_PREFIX)?.1.split_inclusive(']').next()?).ok()
-    }
-}

@@ -77,7 +77,7 @@ impl Token {
     /// Creates the error for a token outside its shard's history. Clients match its message.
     pub fn create_loss_error(&self) -> Error {
         let message = format!("the token \"{self}\" is from before a forced recovery or a rollback of its shard");
-        Error::new(ErrorCode::InvalidToken, message)
+        Error::new(ErrorCode::InvalidToken, message).with_reason(crate::ErrorReason::LostHistory)
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raftsearch_model::{
-    CollectionId, DocumentKey, EPOCH_SHIFT, Error, ErrorCode, History, LogIndex, Result, SearchRequest, ShardId, Token,
-    TokenSet,
+    CollectionId, DocumentKey, EPOCH_SHIFT, Error, ErrorCode, ErrorReason, History, LogIndex, Result, SearchRequest,
+    ShardId, Token, TokenSet,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -111,10 +111,10 @@ impl<'a> TokenTranslator<'a> {
         token.is_from(self.id).then_some(self.shard_map).or_else(|| Some(&self.find_ancestor(token)?.shard_map))
     }
 
-    /// Creates the error for a token that the collection has not issued. Clients match its message.
+    /// Creates the error for a token that the collection has not issued.
     pub fn create_foreign_token_error(self, token: &Token) -> Error {
         let message = format!("`tokens` contains \"{token}\", which is not from collection \"{}\"", self.name);
-        Error::new(ErrorCode::InvalidToken, message)
+        Error::new(ErrorCode::InvalidToken, message).with_reason(ErrorReason::OtherCollection)
     }
 
     /// Checks the `if_version` of a write of `key`, as far as the document's shard cannot.

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use raftsearch_index::{RowAddress, View};
-use raftsearch_model::{Error, ErrorCode, ExportPage, LogIndex, NodeId, Position, Result, ShardId, SplitResult, Token};
+use raftsearch_model::{
+    Error, ErrorCode, ErrorDetail, ErrorReason, ExportPage, LogIndex, NodeId, Position, Result, ShardId, Token,
+};
 use raftsearch_runtime::Instant;
 
 use crate::protocol::{ExportCall, ExportStart, Request, Response};
@@ -26,7 +28,10 @@ impl Coordinator {
         deadline: Instant,
     ) -> Result<ExportPage> {
         if let Some(children) = routes.shard_map.find_children(shard) {
-            return Err(SplitResult::create_export_error(shard, children));
+            let error = Error::invalid_request(format!(
+                "`shard` is {shard}, which has been split into the shards {children:?}"
+            ));
+            return Err(error.with_detail(ErrorReason::ShardSplit, ErrorDetail::Children(children)));
         }
         if !routes.shard_map.has_shard(shard) {
             let message =

@@ -36,9 +36,10 @@ pub async fn recover_groups(
         // Below version 4, the report of the repeated request omits these groups.
         for group in &own_groups {
             let (name, index) = (format_group(group), group.last_kept_index);
-            message += &format!("; {name}{}{index}", Error::RECOVERED_GROUP_INFIX);
+            message += &format!("; {name} is recovered, and may have lost the versions above {index}");
         }
-        Error::new(ErrorCode::OutcomeUnknown, message)
+        let reason = (!own_groups.is_empty()).then_some(raftsearch_model::ErrorReason::RecoveredGroups);
+        Error { reason, ..Error::new(ErrorCode::OutcomeUnknown, message) }
     })?;
     Ok(RecoveryReport { executed: true, groups, skipped, deleted_collections, ..report })
 }

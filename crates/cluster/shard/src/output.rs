@@ -5,7 +5,8 @@
 use bytes::Bytes;
 use raftsearch_model::limits::{MAX_TEXT_BYTES, MAX_TEXT_FIELDS};
 use raftsearch_model::{
-    Change, ChunkedSize, DocumentKey, Error, ErrorCode, LogIndex, Operation, Result, Token, WriteEffect, WriteResult,
+    Change, ChunkedSize, DocumentKey, Error, ErrorCode, ErrorDetail, ErrorReason, LogIndex, Operation, Result, Token,
+    WriteEffect, WriteResult,
 };
 use serde::{Deserialize, Serialize};
 
@@ -175,11 +176,13 @@ fn convert_outcome(outcome: Outcome, token: Token) -> Result<WriteResult> {
         Outcome::SourceVersionConflict { given, stored } => Error::new(
             ErrorCode::VersionConflict,
             format!("`source_version` is {given}, but version {stored} was already copied"),
-        ),
+        )
+        .with_detail(ErrorReason::AlreadyCopied, ErrorDetail::Stored(stored)),
         Outcome::CopyGenerationConflict { given, stored } => Error::new(
             ErrorCode::VersionConflict,
             format!("`copy_generation` is {given}, but generation {stored} has begun; read the document again"),
-        ),
+        )
+        .with_detail(ErrorReason::CopyGeneration, ErrorDetail::Stored(stored)),
         Outcome::TextTooLarge { field_count, bytes } => Error::new(
             ErrorCode::TooLarge,
             format!(

@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use raftsearch_client::Client;
-use raftsearch_client::model::{
-    CollectionId, CollectionSettings, ErrorCode, ExportPage, ShardId, SplitResult, Token, get_epoch,
-};
+use raftsearch_client::model::{CollectionId, CollectionSettings, ErrorCode, ExportPage, ShardId, Token, get_epoch};
 
 use crate::deleted_versions::back_up_deleted_versions;
 use crate::manifest::{ShardBackup, build_shard_map};
@@ -213,8 +211,10 @@ async fn find_bases(
 
 /// Returns the children of the shard whose export has failed with `result`, if a split is the cause.
 fn find_children<T>(result: &Result<T>) -> Option<[ShardId; 2]> {
-    let error = result.as_ref().err().filter(|error| get_error_code(error) == Some(ErrorCode::InvalidRequest))?;
-    SplitResult::parse_export_error(&format!("{error:#}"))
+    match result.as_ref().err()?.downcast_ref()? {
+        raftsearch_client::ClientError::Api(error) => error.get_children(),
+        _ => None,
+    }
 }
 
 /// Adds the first `shard_count` shards to `backups`, unless they are there. A shard that has been split gets `None`, and

@@ -140,7 +140,7 @@ impl Collection {
         match send_idempotent(&self.transport, &request, json::decode_document).await {
             Err(crate::ClientError::Api(error))
                 if error.code == ErrorCode::NotFound
-                    && !error.message.starts_with(raftsearch_model::Error::UNKNOWN_ROUTE_PREFIX) =>
+                    && error.reason != Some(raftsearch_model::ErrorReason::UnknownRoute) =>
             {
                 Ok(None)
             }

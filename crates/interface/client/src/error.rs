@@ -1,6 +1,6 @@
 //! The errors of the client.
 
-use raftsearch_model::{Error, ErrorCode};
+use raftsearch_model::{Error, ErrorCode, ErrorReason};
 
 /// The result of a client call.
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
@@ -41,9 +41,17 @@ impl ClientError {
         }
     }
 
+    /// Returns the error's `reason`, if this is an [`ClientError::Api`] error that has one.
+    pub fn get_reason(&self) -> Option<ErrorReason> {
+        match self {
+            Self::Api(error) => error.reason,
+            _ => None,
+        }
+    }
+
     /// Returns whether this is a failed recovery that names recovered groups, which no later report does.
     pub fn has_recovered_groups(&self) -> bool {
-        matches!(self, Self::Api(error) if error.message.contains(Error::RECOVERED_GROUP_INFIX))
+        self.get_reason() == Some(ErrorReason::RecoveredGroups)
     }
 
     /// Returns whether the same request may succeed later or through another node.

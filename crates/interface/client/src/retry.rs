@@ -255,9 +255,7 @@ fn rank_error(error: &ClientError) -> Evidence {
     match error.get_code() {
         None => Evidence::NotSent,
         Some(OutcomeUnknown) => Evidence::Unknown,
-        _ if matches!(error, ClientError::Api(it) if it.message.ends_with(Error::ALIAS_REJECTION_SUFFIX)) => {
-            Evidence::Refused
-        }
+        _ if error.get_reason() == Some(raftsearch_model::ErrorReason::AliasTarget) => Evidence::Refused,
         Some(InvalidRequest | NotFound | VersionConflict | IdempotencyConflict | TooLarge) => Evidence::Rejected,
         Some(_) => Evidence::Refused,
     }

@@ -70,9 +70,10 @@ impl Collection {
             }
             if tokens == previous_tokens {
                 unchanged_count += 1;
-                let message = result.as_ref().err().map(ToString::to_string).unwrap_or_default();
-                let is_foreign = |token| message.contains(&format!("\"{token}\", which is not from collection"));
-                if !tokens.iter().any(is_foreign) || unchanged_count == MAX_UNCHANGED_RESOLUTIONS {
+                let reason = result.as_ref().err().and_then(crate::ClientError::get_reason);
+                if reason != Some(raftsearch_model::ErrorReason::OtherCollection)
+                    || unchanged_count == MAX_UNCHANGED_RESOLUTIONS
+                {
                     return result;
                 }
             }

@@ -264,8 +264,7 @@ async fn session_resolves_again_while_that_changes_its_tokens() {
 async fn session_resolves_16_times_while_its_unchanged_token_is_foreign() {
     let token = create_result(0, 5).token;
     let resolution = (StatusCode::OK, json::encode(&json::TokenListJson::new(&[token])));
-    let message = format!("`tokens` contains \"{token}\", which is not from collection \"new\"");
-    let body = format!(r#"{{"error": {{"code": "invalid_token", "message": {message:?}}}}}"#);
+    let body = r#"{"error": {"code": "invalid_token", "reason": "other_collection", "message": ""}}"#.to_owned();
     let responses = [(StatusCode::BAD_REQUEST, body.into_bytes()), resolution];
     let node = start_mock_node(responses.into_iter().cycle().take(40).collect()).await;
     let session = open_collection(&[&node], Duration::ZERO).start_session();

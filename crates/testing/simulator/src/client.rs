@@ -259,7 +259,7 @@ impl<'a> Client<'a> {
         // The last reindex may not have switched yet.
         let first_generation = self.history.borrow().reindexes.len().saturating_sub(1);
         let Some(Err(error)) = self.send(member, PROGRESS_TIMEOUT, request, create_calls).await else { return };
-        let named_children = raftsearch_model::SplitResult::parse_export_error(&error.message);
+        let named_children = error.get_children();
         let is_expected = match error.code {
             ErrorCode::InvalidRequest => self.may_lack_shard(shard, named_children, first_generation),
             ErrorCode::NotFound => error.message.contains("cursor"),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Error, ErrorCode, ErrorReason};
+use crate::{Error, ErrorCode, ErrorDetail, ErrorReason};
 
 /// The body of every failed request.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -30,15 +30,26 @@ pub struct ErrorJson {
     /// reflects the state that the write has met.
     #[serde(skip_serializing_if = "Option::is_none")]
     token: Option<String>,
+    /// For the reason `already_copied`, the copied source version. For `copy_generation`, the generation that has begun.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    stored: Option<u64>,
+    /// For the reason `shard_split`, the two new shards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<u32>>)]
+    children: Option<[u32; 2]>,
 }
 
 impl From<Error> for ErrorResponseJson {
-    fn from(Error { code, message, unreachable_shards, token, reason }: Error) -> Self {
+    fn from(Error { code, message, unreachable_shards, token, reason, detail }: Error) -> Self {
         let names_shards = matches!(code, ErrorCode::ShardsUnreachable | ErrorCode::TokenNotReached);
         let unreachable_shards = names_shards.then_some(unreachable_shards);
-        Self {
-            error: ErrorJson { code, reason, message, unreachable_shards, token: token.map(|token| token.to_string()) },
-        }
+        let (stored, children) = match detail.as_deref() {
+            Some(&ErrorDetail::Stored(stored)) => (Some(stored), None),
+            Some(&ErrorDetail::Children(children)) => (None, Some(children)),
+            None => (None, None),
+        };
+        let token = token.map(|token| token.to_string());
+        Self { error: ErrorJson { code, reason, message, unreachable_shards, token, stored, children } }
     }
 }
 
@@ -46,6 +57,7 @@ impl From<ErrorResponseJson> for Error {
     fn from(ErrorResponseJson { error }: ErrorResponseJson) -> Self {
         let unreachable_shards = error.unreachable_shards.unwrap_or_default();
         let token = error.token.and_then(|token| token.parse().ok()).map(Box::new);
-        Self { code: error.code, message: error.message, unreachable_shards, token, reason: error.reason }
+        let detail = error.stored.map(ErrorDetail::Stored).or(error.children.map(ErrorDetail::Children)).map(Box::new);
+        Self { code: error.code, message: error.message, unreachable_shards, token, reason: error.reason, detail }
     }
 }

@@ -223,7 +223,8 @@ impl Node {
 fn check_operation(name: &str, routes: &CollectionRoutes, operation: &Operation) -> Result<()> {
     routes.check_operation(operation).map_err(|error| match name == routes.name {
         true => error,
-        false => Error::new(error.code, error.message + Error::ALIAS_REJECTION_SUFFIX),
+        false => Error::new(error.code, error.message + " (in the alias's current collection)")
+            .with_reason(raftsearch_model::ErrorReason::AliasTarget),
     })
 }
 

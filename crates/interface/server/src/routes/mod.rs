@@ -181,8 +181,8 @@ fn list_operations(item: &mut PathItem) -> impl Iterator<Item = (Method, &mut Op
 }
 
 async fn refuse_path(uri: Uri) -> ApiError {
-    let message = format!("{} {:.200}; /openapi.json lists the routes", Error::UNKNOWN_ROUTE_PREFIX, uri.path());
-    Error::new(ErrorCode::NotFound, message).into()
+    let message = format!("no route has the path {:.200}; /openapi.json lists the routes", uri.path());
+    Error::new(ErrorCode::NotFound, message).with_reason(raftsearch_model::ErrorReason::UnknownRoute).into()
 }
 
 async fn refuse_method(method: Method, uri: Uri) -> (StatusCode, ApiError) {
