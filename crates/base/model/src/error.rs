@@ -105,6 +105,8 @@ pub enum ErrorReason {
     ShardSplit,
     /// For the `outcome_unknown` of a forced recovery: the message names recovered groups, which a later report may omit.
     RecoveredGroups,
+    /// For `shards_unreachable`: a node was still searching when `timeout_ms` passed.
+    SearchTimeout,
     /// A reason of a later release. No node sends it.
     #[serde(other)]
     Unknown,

@@ -9,7 +9,8 @@ use super::calibration::{Calibration, RowLocation};
 use super::centroids::CentroidCodes;
 use super::clustering::{Assignment, ByteRows, cluster_rows};
 use super::{
-    BFloat16, BlockDetails, BlockDirectory, ListCounts, ListHeader, MAX_LIST_BLOCKS, PADDING_ROW, count_record_words,
+    BFloat16, BlockBody, BlockDetails, BlockDirectory, ListCounts, ListHeader, ListShape, MAX_LIST_BLOCKS, PADDING_ROW,
+    count_record_words,
 };
 use crate::kernels::{InstructionSet, LINE_BYTES, LaneBytes, SIGN_BLOCK_ROWS, SLICE_DIMENSIONS, SignSlice, pack_bits};
 use crate::space::{compute_dot_product, compute_squared_norm};
@@ -28,39 +29,56 @@ pub(crate) fn build_lists(
     instruction_set: InstructionSet,
     rows: &ByteRows,
     metric: Metric,
-    has_biases: bool,
+    shape: ListShape,
     output: &mut Vec<u8>,
 ) -> ListCounts {
-    let mut calibration = Calibration::new(rows, metric, has_biases);
-    let EncodedLists { mut header, centroids, gains, radii, biases, details, signs, penalties, records } = encode_lists(
-        instruction_set,
-        rows,
-        compute_mean_list_rows(rows.rows.len()),
-        has_biases,
-        #[inline(always)]
-        |index, location, _, offset| calibration.add_row(index, location, offset),
-    );
-    let directory =
-        BlockDirectory { header: &header, centroids: &centroids.lines, gains: &gains, radii: &radii, biases: &biases };
-    header.shares = instruction_set.vectorize(
+    let mut calibration = Calibration::new(rows, metric, shape.has_biases);
+    let EncodedLists { mut header, centroids, gains, radii, biases, details, signs, penalties, records, block_lists } =
+        encode_lists(
+            instruction_set,
+            rows,
+            compute_mean_list_rows(rows.rows.len()),
+            shape.has_biases,
+            shape.is_contiguous,
+            #[inline(always)]
+            |index, location, _, offset| calibration.add_row(index, location, offset),
+        );
+    let directory = BlockDirectory {
+        header: &header,
+        centroids: &centroids.lines,
+        gains: &gains,
+        radii: &radii,
+        biases: &biases,
+        block_lists: &block_lists,
+    };
+    let initial_shares;
+    [header.shares, initial_shares] = instruction_set.vectorize(
         #[inline(always)]
         || calibration.measure_shares(instruction_set, &directory),
     );
-    for part in [
+    let counts = ListCounts { list_count: header.layer_lengths[0], block_count: gains.len() as u32 };
+    output.reserve(counts.compute_length(shape));
+    let directory_parts: [&[u8]; _] = [
         bytes_of(&header),
         cast_slice(&centroids.lines),
         cast_slice(&gains),
         cast_slice(&radii),
         cast_slice(&biases),
         cast_slice(&details),
-        cast_slice(&signs),
-        cast_slice(&penalties),
-        cast_slice(&records),
-    ] {
+    ];
+    let other_parts: &[&[u8]] = match shape.is_contiguous {
+        true => &[cast_slice(&block_lists), bytes_of(&initial_shares)],
+        false => &[cast_slice(&signs), cast_slice(&penalties), cast_slice(&records)],
+    };
+    for part in directory_parts.iter().chain(other_parts) {
         output.extend_from_slice(part);
         output.resize(output.len().next_multiple_of(LINE_BYTES), 0);
     }
-    ListCounts { list_count: header.layer_lengths[0], block_count: gains.len() as u32 }
+    for (block, signs) in signs.chunks(rows.length / SLICE_DIMENSIONS).enumerate().take(block_lists.len()) {
+        let penalties = penalties.get(block).unwrap_or(&[0; SIGN_BLOCK_ROWS]);
+        BlockBody { signs, rows: &records.as_chunks().0[block], penalties }.append_to(output);
+    }
+    counts
 }
 
 pub(crate) fn compute_mean_list_rows(row_count: usize) -> usize {
@@ -68,17 +86,18 @@ pub(crate) fn compute_mean_list_rows(row_count: usize) -> usize {
 }
 
 /// Clusters `rows` into lists of `mean_rows` on average. Calls `visit_row` with the index of each row, its location, its
-/// lane in the block and its offset.
+/// lane in the block and its offset. The blocks are in jagged diagonal order unless `is_contiguous`.
 pub(crate) fn encode_lists(
     instruction_set: InstructionSet,
     rows: &ByteRows,
     mean_rows: usize,
     has_biases: bool,
+    is_contiguous: bool,
     mut visit_row: impl FnMut(usize, RowLocation, usize, &[f32]),
 ) -> EncodedLists {
     let mut assignments = cluster_rows(instruction_set, rows, mean_rows);
     let lists = split_clusters(&mut assignments, mean_rows);
-    let mut encoder = ListEncoder::new(rows, &lists, has_biases);
+    let mut encoder = ListEncoder::new(rows, &lists, has_biases, is_contiguous);
     instruction_set.vectorize(
         #[inline(always)]
         || {
@@ -126,11 +145,13 @@ pub(crate) struct EncodedLists {
     pub signs: Vec<SignSlice>,
     pub penalties: Vec<LaneBytes>,
     records: Vec<u32>,
+    block_lists: Vec<u32>,
 }
 
 struct ListEncoder<'a> {
     source: &'a ByteRows,
     lists: EncodedLists,
+    is_contiguous: bool,
     /// Scratch space: the current centroid in steps of its code, one vector, and the offsets of one block.
     centroid: Vec<f32>,
     vector: Vec<f32>,
@@ -138,7 +159,7 @@ struct ListEncoder<'a> {
 }
 
 impl<'a> ListEncoder<'a> {
-    fn new(source: &'a ByteRows, lists: &[&[Assignment]], has_biases: bool) -> Self {
+    fn new(source: &'a ByteRows, lists: &[&[Assignment]], has_biases: bool, is_contiguous: bool) -> Self {
         let count_blocks = |layer| lists.partition_point(|members| members.len() > layer * SIGN_BLOCK_ROWS) as u32;
         let header = ListHeader { layer_lengths: std::array::from_fn(count_blocks), ..Zeroable::zeroed() };
         let block_count = header.layer_lengths.iter().sum::<u32>() as usize;
@@ -153,10 +174,12 @@ impl<'a> ListEncoder<'a> {
             signs: vec![Zeroable::zeroed(); block_count * source.length / SLICE_DIMENSIONS],
             penalties: vec![Zeroable::zeroed(); biased_count],
             records: vec![PADDING_ROW; block_count * SIGN_BLOCK_ROWS * count_record_words(source.length)],
+            block_lists: Vec::new(),
         };
         Self {
             source,
             lists,
+            is_contiguous,
             centroid: vec![0.0; source.length],
             vector: vec![0.0; source.length],
             offsets: vec![0.0; SIGN_BLOCK_ROWS * source.length],
@@ -190,6 +213,10 @@ impl<'a> ListEncoder<'a> {
         projections.sort_by(|left, right| right.squared_distance.total_cmp(&left.squared_distance));
         let mut block = list;
         for (members, layer_length) in projections.chunks(SIGN_BLOCK_ROWS).zip(self.lists.header.layer_lengths) {
+            if self.is_contiguous {
+                block = self.lists.block_lists.len();
+                self.lists.block_lists.push(list as u32);
+            }
             self.compute_offsets(block, members);
             self.encode_offsets(block, members);
             if !self.lists.biases.is_empty() {
