@@ -1,6 +1,6 @@
 # The tests of open bugs
 
-The README lists all [known issues](../../README.md#known-issues). A gap that a fix left is described in that fix's entry.
+The manual lists all [known issues](../../docs/known-issues.md). A gap that a fix left is described in that fix's entry.
 
 Most expected failures are in [tests/known_issues](../../tests/known_issues). These are beside the tests of their fixes:
 
@@ -10,8 +10,8 @@ Most expected failures are in [tests/known_issues](../../tests/known_issues). Th
 | An entry that a full follower cannot store | `known_issue_a_restart_before_the_withdrawal_blocks_no_read`, `known_issue_a_transfer_before_the_withdrawal_blocks_no_read` and `known_issue_a_hung_follower_does_not_prevent_a_withdrawal` |
 | An election beside a newer, uncommitted log | `known_issue_a_restarted_majority_does_not_wait_for_an_uncommitted_write` |
 | Revocations after drained nodes have exited | `known_issue_revocation_needs_no_drained_node_that_has_exited_while_a_member_was_down` |
+| A [sudden start](../design/node-delays.md#what-failed) on a network that drops frames | `known_issue_sudden_start_on_a_network_that_drops_frames_fails_no_search` |
 | The move of an only replica | `known_issue_default_timeout_suffices_while_the_only_replica_moves_behind_a_slow_link` |
-| A slow survivor of the loss of a zone | `known_issue_slow_survivor_of_a_zone_loss_leaves_searches_to_the_other_zone` |
 | A reindex on slow disks | `reindex_ends_under_writes_with_syncs_of_500_ms` |
 | Synonyms on a hung disk | `node_with_a_hung_disk_changes_synonyms` |
 | A purge in the child of a split of version 4 | None, because the simulator cannot split at that version any more |
@@ -32,7 +32,7 @@ A bug with several triggers or symptoms has a test for at least one: a reindex o
 | 311 MiB at a limit of 256 MiB | Wrote the fixes of the memory limit | It takes a load of four minutes |
 | A slow reindex of large documents | Tested the pacing of reindexes | It takes a saturated machine |
 | A slow search in one field | Tested daily use | It takes about a million documents |
-| A retry after a recovery whose metadata missed a switch; a creation in the last instant of a recovery; a clone whose nodes were replaced under 0.4.0 | Wrote or tested the fixes around them | They were found by reading, and none was written |
+| A creation in the last instant of a recovery; a clone whose nodes were replaced under 0.4.0 | Wrote or tested the fixes around them | They were found by reading, and none was written |
 | Chunks that the Python client of 0.3.0 omits | Wrote the refusal of old clients | The server cannot tell that client from any other user of `httpx`, and the released code cannot change |
 
 The [keyword score just after the version rise](late-finds-in-deletions-and-upgrades.md) has no test yet.

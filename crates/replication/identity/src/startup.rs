@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use raftsearch_runtime::{Pool, Runtime};
 use raftsearch_transport::Transport;
@@ -49,16 +50,18 @@ pub struct Startup {
 }
 
 impl Startup {
-    /// Locks the data directory, replays the log and listens for peers. Does not wait for them.
+    /// Locks the data directory, listens for peers and replays the log. Does not wait for them.
     pub async fn open(runtime: Runtime, config: IdentityConfig) -> Result<Self, IdentityError> {
         config.check()?;
         let config = Arc::new(config);
         let (job_runtime, path) = (runtime.clone(), config.data_directory.clone());
         let lock = runtime.run_blocking(Pool::Log, move || lock_directory(&job_runtime, &path)).await?;
-        let directory = begin_boot(&runtime, &config).await?;
         let transport = Transport::start(runtime.clone(), config.node_id, &config.listen_address).await;
         let transport =
             transport.map_err(|error| IdentityError::Listen { address: config.listen_address.clone(), error })?;
+        // Reading the log can take long. Peers must not take the node for stopped, and elect a leader without that log.
+        transport.register_address_handler(|_| Box::pin(std::future::ready(Ok(Bytes::new()))));
+        let directory = begin_boot(&runtime, &config).await.inspect_err(|_| transport.close())?;
         let boot = Boot::new(runtime, config, transport, directory);
         let startup = Self { boot, lock: Some(lock), wait_cause: WaitCause::default() };
         startup.boot.state.lock().check_settings()?;
@@ -146,10 +149,12 @@ impl Startup {
             DirectoryState::UnknownPeer => "the settings name a peer that the data directory does not know; waiting for a \
                 member of its cluster. If the directory is the right one, name a member in --join, or use the previous settings"
                 .to_owned(),
-            DirectoryState::Copied => format!(
-                "the data directory is a copy; waiting for every member to confirm that it is current. If they cannot, \
-                 and no later state of this node exists, stop it and run `{command}`"
-            ),
+            DirectoryState::Copied => "the data directory is a copy; waiting for every member to confirm that it is current. \
+                If one is lost, drain it, or start either node on an empty directory"
+                .to_owned(),
+            DirectoryState::Adopted => "the data directory is adopted; waiting for every member to store that. If one is \
+                lost, drain it, or start either node on an empty directory"
+                .to_owned(),
             DirectoryState::Moved => format!(
                 "the data directory has another address than at its last start, so it may be a clone; waiting for every \
                  member at a new address. If this node replaces its original, stop it and run `{command} --address {}`",
