@@ -34,6 +34,7 @@ One decision each: the problem, the options with their numbers, and what failed.
 - [The disk budget](design/disk-budget.md)
 - [Empty, old and damaged disks](design/disk-identity.md)
 - [Bounding a log entry's memory and time](design/entry-work.md)
+- [Reasons of errors](design/error-reasons.md)
 - [The executor](design/executor.md)
 - [External versions, appends and list edits](design/external-versions.md)
 - [Heartbeats and the failure detector](design/failure-detector.md)
