@@ -39,16 +39,19 @@ Six nodes of one core are 40% busy, and 64 clients of one tenant wait for their 
 
 On 18 nodes of a third of a core, a hot tenant offered twice its earlier rate for 100 s. Its worst 10 s served 97% of that rate, and the last 146%, against a worst of 27–36% before. Its three nodes were full, so 29% of its searches were refused.
 
-The next table has three nodes. In the first two rows both builds ran at once, on a third of a core each, with 600 connections.
+The next table has three nodes. In the first three rows both builds ran at once, on a third of a core each.
 
 | Load | 0.5.0 | The queue |
 |---|---|---|
-| Ten times the capacity: served, % of the capacity | 79 | 90 |
+| Ten times the capacity over 600 connections: served, % of the capacity | 79 | 90 |
 | Three times | 71 | 85 |
-| Ten times over 3,000 connections, a quarter core each; an earlier build, whose refusals did not stay delayed | 52 | **41** |
+| Ten times over 3,000 connections | 52, 47 | **41, 42** |
 | One tenant floods with twice the capacity: its searches/s; the neighbors' p99, ms | 452; 26 | 2,256; **35** |
 | One tenant alone, searches/s | 6,933 | 6,615 |
 | One import alone, lines/s | 30,000 | 33,500 |
+
+Over 600 connections no queue overflows, so nothing is refused, and a search takes 400 ms instead of 300. Over 3,000, about as many requests are refused in each second by either build, and
+those that the queue serves have a p99 of 700–840 ms instead of 560. Why it serves fewer was not found.
 
 **The capacity itself was 4 to 13% lower** than that of 0.5.0 in five simultaneous comparisons, at 24 waiting clients per node. The queue, its clock reads and the monitor's reads of
 `/proc/stat` are 2 to 3% of those profiles. The rest is not explained: the builds also differed in other changes, and most of the queue's were compiled incrementally.
@@ -76,7 +79,7 @@ The bound on work in progress is the whole gain. A lower utilization only costs 
 - **That pacing the starts is enough.** A page's cost comes after its start, in fetching, decoding and encoding. All 64 requests were in progress, their cheap calls were released
   together whenever the budget allowed one, and hundreds of milliseconds of later steps followed. Each correction by the process's CPU clock also erased the advance payments.
 - **That a limit of 85% for all tenants over their share would do.** In a general overload most work is theirs, so refusals would come out of those 85%. Each tenant therefore keeps an eighth of the cores.
-- **That delayed refusals stay delayed.** The delays lowered the rate of refusals, which refilled their budget, and immediate refusals again took 2.5 per served request. A delayed refusal now costs eight.
+- **That delayed refusals stay delayed.** The delays lowered the rate of refusals, which refilled their budget, and immediate refusals again took 2.5 per served request. A delayed refusal now costs eight, which was not timed alone.
 
 ## The earlier attempt
 
@@ -97,3 +100,4 @@ It lost by the target of twice the usual p99. Today's queue trades some of that 
 - A tenant's first wave is not held back, because its cost is unknown. The neighbors' p99 in the first 2 s of the scrolls was 70–370 ms.
 - A CPU quota below one core is invisible, so such a node keeps no headroom, and only the order protects the neighbors.
 - Reads by id take no slot at the leader, so only their entry node holds them back.
+- A slow node's requests wait for its own workers before they can be forwarded to a faster node. A search that will be forwarded should skip that wait.
