@@ -441,7 +441,9 @@ fn long_replay_of_the_metadata_fails_only_searches_that_depend_on_it() {
         let filter = Some(raftsearch_model::Filter::And(Vec::new()));
         let listing =
             SearchRequest { text: None, filter, timeout: TIMEOUT, ..create_search(Consistency::Linearizable) };
-        assert_eq!(list_ids(&harness.find_hits(&member, listing).await), [0]);
+        // The history's checker knows no search without a ranking.
+        let response = member.call(TIMEOUT, |node: Node| async move { node.search("main", listing).await }).await;
+        assert_eq!(list_ids(&response.unwrap().unwrap().hits), [0]);
         let error = search_synonym(&member, Duration::from_secs(1)).await.unwrap_err();
         assert!(error.code == ErrorCode::Overloaded && error.message.contains("replaying its metadata"), "{error}");
     });
