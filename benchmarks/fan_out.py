@@ -177,6 +177,7 @@ def measure_binary(binary: str, arguments: argparse.Namespace, profile_path: Pat
         "served_per_s": rate,
         "cpu_us": (cores - idle_cores) / rate * 1e6,
         "outside_index_us": (cores * (1 - index_share) - idle_cores) / rate * 1e6,
+        "index_share": index_share,
         "latency_ms": counts.pop("seconds") / search_count,
     } | {name: count / search_count for name, count in counts.items()}
 

@@ -51,6 +51,7 @@ The price is that a zone of 12 nodes on a fast network now also waits for slots,
   owner send at once, would remove that burst for one more round trip when idle. `known_issue_sudden_start_on_a_network_that_drops_frames_fails_no_search` is the test. Release 0.5.0 was not run in it.
 - **A slow survivor of a zone's loss still refuses searches** (open). With the admission of release 0.5.0, passing searches on took its failures in the simulator from 4,350 of 6,000 to none. With the fair
   queue, 4,858 to 4,989 fail in four seeds. From the code: once that queue has a backlog, a new request needs a worker's slot before it reaches the coordinator, and on the slow node those slots
-  limit the rate, so the backlog stays. A search that will be passed on should count toward the windows, but wait for no slot.
+  limit the rate, so the backlog stays. To admit such searches without a slot [left 1,876 to 3,153 failures](../../experiments/admission-of-forwarded-searches). Probably the node then stops
+  passing searches on too early: it measures its peers through its own slow tasks, and a measurement of itself that times out counts as only 20 ms.
 
 None of this has run on separate machines.
