@@ -86,7 +86,8 @@ def test_recover_prints_the_groups_of_an_attempt_that_failed():
         "the recovery is incomplete: node 2 did not answer; repeat the request; "
         "shard 0 of notes is recovered, and may have lost the versions above 7"
     )
-    responses = [ProxyResponse(504, encode_json({"error": {"code": "outcome_unknown", "message": message}}))]
+    error = {"code": "outcome_unknown", "reason": "recovered_groups", "message": message}
+    responses = [ProxyResponse(504, encode_json({"error": error}))]
 
     def fail_once(request, forward):
         return responses.pop() if responses and request.method == "POST" else forward(request)
