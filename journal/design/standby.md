@@ -89,7 +89,7 @@ The simulator's `--follow` runs either demotions under delayed writes, or a foll
 | Pages keep the deletions of documents that exist again | None of 200. The state is wrong only between two pages after a crash. `tests/test_shard_changes.py` has the case |
 
 2,000 seeds with `--combine --follow` had 1,905 demotions, 3,840 crashes of the follower and 1,155 promotions. Two failed, 100876 and 101611, both by refusing a promotion. Their fixes change every seed's run, so neither was replayed,
-and the second fix has no test of its own. 350 new seeds passed afterward.
+and the second fix has no test of its own. 800 new seeds passed afterward.
 
 Both collections share their cluster's faults, so the simulator loses a source only by a drop. Rollbacks of one cluster are in `tests/test_standby.py`. No simulator run has aliases, synonyms or keys that change, and no test has a slow link between the clusters.
 
