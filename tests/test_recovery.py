@@ -206,7 +206,7 @@ def test_metadata_that_missed_the_raise_of_the_version_and_a_reindex_keeps_the_n
             cluster.stop_node(4)
             cluster.start_node(4)
         cluster.start_node(2)
-        request = {"lost_nodes": [1, 3, 5], "source_node": 2, "accept_data_loss": True}
+        request = {"lost_nodes": [1, 3, 5], "source_node": 2, "accept_data_loss": True, "accept_repeated_writes": True}
         wait_until(lambda: cluster.send(4, "POST", "/v1/cluster/recovery", request).status == 200)
         if held_version == 3:
             # The recovery reaches version 4, and the cluster serves once the replaced nodes let it rise.
@@ -475,7 +475,7 @@ def test_recovery_keeps_the_live_shards_instead_of_their_unfinished_copy():
         for node in (3, 4, 5):
             cluster.stop_node(node)
         cluster.start_node(1)
-        request = {"lost_nodes": [3, 4, 5], "source_node": 1, "accept_data_loss": True}
+        request = {"lost_nodes": [3, 4, 5], "source_node": 1, "accept_data_loss": True, "accept_repeated_writes": True}
         wait_until(lambda: cluster.send(2, "POST", "/v1/cluster/recovery", request).status == 200)
         assert wait_until(lambda: cluster.read_json(collection, 2))["shards"] == 2
 

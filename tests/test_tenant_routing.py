@@ -121,7 +121,7 @@ def test_forced_recovery_rebuilds_the_ranges_of_a_reindex_that_its_metadata_miss
         for node in (3, 4, 5):
             cluster.stop_node(node)
         cluster.start_node(1)
-        request = {"lost_nodes": [3, 4, 5], "source_node": 1, "accept_data_loss": True}
+        request = {"lost_nodes": [3, 4, 5], "source_node": 1, "accept_data_loss": True, "accept_repeated_writes": True}
         wait_until(lambda: cluster.send(2, "POST", "/v1/cluster/recovery", request).status == 200)
         wait_until(lambda: all(cluster.read_json(collection, node) for node in (1, 2)))
         assert [shard["range"] for shard in cluster.list_shards(collection)] == ranges
