@@ -180,10 +180,10 @@ fn searches_are_diverted_from_a_node_only_while_it_is_slow() {
 /// Each owner would need a hedge to find that out by itself, and again whenever its observation has expired.
 #[test]
 fn owners_learn_from_each_other_that_a_node_is_slow() {
-    run_scenario_on(0..2, create_cluster(24, 2, SlotMode::Automatic), (24, 2), async |harness| {
+    run_scenario_on(0..2, create_cluster(36, 3, SlotMode::Automatic), (36, 3), async |harness| {
         harness.load_tickets().await;
         let (members, network) = (harness.cluster.list_members(), harness.cluster.simulation.get_network());
-        let zone = Vec::from_iter(members.iter().step_by(2).cloned());
+        let zone = Vec::from_iter(members.iter().step_by(3).cloned());
         let (slow_node, entry_nodes) = zone.split_last().unwrap();
         network.set_conditions(create_link(100));
         harness.offer_searches(entry_nodes, 300, 300, FORWARDED).await;
