@@ -53,3 +53,11 @@ A true threshold is worse than a predicted one, because one order statistic is n
 
 A fixed count of refined rows was planned. It would need a second calibration, and fails on duplicates and on filters that are tested late. A margin needs neither, since the
 rotation makes the error of the signs the same for any data.
+
+## Result and open cases
+
+One node's vector search takes 0.70 times as long; [the measurements](../measurements/tenant-indexes-at-full-size.md) have each size class.
+
+`vector_bench --recall-table --tenant-index` ran with 200 queries on eight sets, before the last tuning of the margins and of `dot`. Every cell without a filter had at least 0.978, and every cell of MiniLM at least 0.989. Below 0.97 were
+some cells for 30 nodes with a random filter, down to 0.949 on the power-law set and 0.887 on Zipf clusters under `dot`, and region filters on Zipf clusters under `l2`, down to 0.943. Queries
+of those clusters share a few hits, so one missed row counts many times.
