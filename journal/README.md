@@ -140,6 +140,7 @@ Runs of the whole system. The current figures are in the manual.
 - [Review of changed tests and checks](measurements/review-of-changed-tests.md)
 - [Faults on separate machines](measurements/separate-machine-faults.md)
 - [A tenth of the cluster on separate machines](measurements/separate-machine-scale.md)
+- [The tenant indexes at full size](measurements/tenant-indexes-at-full-size.md)
 - [Where the time of the main job goes](measurements/where-the-time-goes.md)
 - [Writes with shared rounds and deferred merges](measurements/writes-of-version-4.md)
 
