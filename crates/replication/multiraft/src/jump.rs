@@ -14,6 +14,14 @@ use crate::wire::Position;
 const JUMP_PREFIX: &[u8] = &[0xff; 10];
 /// A jump skips between one and three such fractions of the indexes that remain in its epoch, so at first at least 2^32.
 const DISTANCE_DIVISOR: u64 = 256;
+/// The first 300 jumps of an epoch skip more indexes than this.
+const MIN_DISTANCE: u64 = 1 << 28;
+
+/// Returns whether a jump may lie between the two positions. Their terms then have no order, because a replica that has not
+/// reached the target yet can win an election after the target's term, and commit that term's empty entry.
+pub(crate) fn may_span_jump(left: Position, right: Position) -> bool {
+    get_epoch(left.index) == get_epoch(right.index) && left.index.abs_diff(right.index) > MIN_DISTANCE
+}
 
 /// Returns the data of a jump at `position`. The target is random, so that two starts on one copy share no version.
 pub(crate) fn encode_jump(position: Position, random_value: u64) -> Bytes {
@@ -39,7 +47,7 @@ mod tests {
         let mut position = Position { index: (3 << EPOCH_SHIFT) + 5, term: 1 };
         for count in 0..300_u64 {
             let target = decode_jump(&encode_jump(position, count.wrapping_mul(0x9e37_79b9_7f4a_7c15))).unwrap();
-            assert!(target.index > position.index + (1 << 28) && target.term > position.term);
+            assert!(may_span_jump(position, target) && target.term > position.term);
             position = target;
         }
         assert_eq!(get_epoch(position.index), 3);

@@ -83,7 +83,11 @@ impl<'a> GrowingCollection<'a> {
         metrics::counter!("simulator_automatic_splits_total").increment(shard_count as u64 - 2);
         let drop_collection = async || {
             let call = |node: Node| async move { node.drop_collection(NAME).await };
-            require_success(cluster.choose_member().call(ADMINISTRATION_TIMEOUT, call).await)
+            match cluster.choose_member().call(ADMINISTRATION_TIMEOUT, call).await {
+                // An earlier attempt has applied.
+                Some(Err(error)) if error.code == ErrorCode::CollectionNotFound => Ok(()),
+                result => require_success(result),
+            }
         };
         cluster.wait_until(PROGRESS_TIMEOUT, drop_collection).await
     }

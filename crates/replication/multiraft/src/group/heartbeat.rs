@@ -140,7 +140,9 @@ impl Group {
     /// rolled-back disk that no peer could detect in time leads there.
     pub(super) fn halt_if_diverged(&mut self, context: &mut Context, peer: &GroupMember, commit: Position) -> bool {
         let own = self.get_commit_position();
-        let has_diverged = if commit.index >= own.index {
+        let has_diverged = if crate::jump::may_span_jump(commit, own) {
+            false
+        } else if commit.index >= own.index {
             commit.term < own.term || (commit.index == own.index && commit.term != own.term)
         } else {
             let log = self.raft.store();

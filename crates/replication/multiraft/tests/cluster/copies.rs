@@ -1,6 +1,9 @@
 //! Starts on copied files, after which no log index may repeat.
 
+use std::time::Duration;
+
 use raftsearch_multiraft::Tuning;
+use raftsearch_runtime::Pool;
 use raftsearch_simulation::DiskImage;
 
 use crate::harness::{Cluster, GROUP, run_cluster, run_group};
@@ -81,6 +84,26 @@ fn a_power_loss_at_any_time_of_a_jump_repeats_no_index_and_loses_no_entry() {
                 assert!(cluster.write_through(nodes, GROUP, 8).await > 1 << 32);
             }
             failed_nodes.iter().for_each(|&node| cluster.start(node));
+            assert!(cluster.write_through(nodes, GROUP, 8).await > 1 << 32);
+            cluster.wait_until_converged(GROUP, nodes).await;
+        });
+    }
+}
+
+/// The node that reaches the target first has a higher term, so the two others hold an election before the target.
+#[test]
+fn slow_checkpoints_of_a_majority_during_a_jump_halt_no_replica() {
+    for seed in 0..20 {
+        run_with_entries(seed, 3, async |cluster, nodes| {
+            let (images, copied_index) = (copy_disks(cluster, nodes), cluster.get_last_committed_index(GROUP));
+            restore_copies(cluster, &images, copied_index);
+            cluster.wait_until("a leader is elected", || !cluster.list_leaders(GROUP).is_empty()).await;
+            let set_latency = |latency: Duration| {
+                [1, 2].iter().for_each(|&node| cluster.get_host(node).set_pool_latency(Pool::Disk, latency..=latency));
+            };
+            set_latency(Duration::from_secs(2));
+            cluster.sleep(5_000).await;
+            set_latency(Duration::ZERO);
             assert!(cluster.write_through(nodes, GROUP, 8).await > 1 << 32);
             cluster.wait_until_converged(GROUP, nodes).await;
         });
