@@ -37,6 +37,10 @@ Two starts on one copy give a document the same version about once in 8 billion.
 **A wrong guess.** At first, a replica with committed entries at skipped indexes accepted the snapshot, since leaders append empty entries after a jump. The simulator's check `divergence` then failed in 3 of 520 seeds:
 those entries were lost writes. Now only a replica that has the jump itself may have entries there.
 
+**A false halt.** Replicas install the target at different times. The first one's term deposes the leader, and two slower ones can then elect each other and commit an empty entry
+at a low index, in a term above the target's. The heartbeats took those two positions for a divergence, and halted the group in 4 of about 1,300 combined seeds. Positions that a jump may
+separate are no longer compared; a real divergence across a jump shows in the snapshot's term history. `slow_checkpoints_of_a_majority_during_a_jump_halt_no_replica` failed before.
+
 **Cost.** One checkpoint and one more election for each shard, during which its writes wait. A move of a whole cluster pays that too, since it cannot be told from a rollback. It needs cluster version 6.
 
 **Tests.** `test_version_of_a_lost_write_matches_no_other_write` was an expected failure. `multiraft/tests/cluster/copies.rs` cuts the power during jumps, and half of the simulator's rollbacks of all disks now copy the files.

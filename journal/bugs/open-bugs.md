@@ -45,3 +45,12 @@ The [keyword score just after the version rise](late-finds-in-deletions-and-upgr
 | 97100088 of `--split --upgrade`, at `688f87be` | The checker lacked a split that was pending when the cluster stopped | A gap of the checker, by reading |
 | 97100135 of `--split --upgrade`, at `688f87be` | A revocation waited for lost nodes | Fixed from version 5 on, by reading |
 | 9501995 of `--combine`, at `e60a40ca` | `progress`: a revocation did not end while three of six nodes were lost and not yet drained | By reading, a gap of the simulator, since a revocation needs a majority of all nodes. It still fails |
+
+## Suspected, and not reproduced
+
+A model found the first three by reading its own fixes. None has a test yet.
+
+- The children of a split that diverge before their first election do not halt.
+- A forced recovery does not wait for the idempotency keys of an alias that moves only afterward.
+- A forced recovery that is repeated after a restore from copies can reuse the versions of an epoch.
+- In one combined seed each, a request's error named a cause that the simulator's checker did not expect then: an unfinished split, and, with `--follow`, the limit on pages of changes.
