@@ -56,6 +56,19 @@ those that the queue serves have a p99 of 700–840 ms instead of 560. Why it se
 **The capacity itself was 4 to 13% lower** than that of 0.5.0 in five simultaneous comparisons, at 24 waiting clients per node. The queue, its clock reads and the monitor's reads of
 `/proc/stat` are 2 to 3% of those profiles. The rest is not explained: the builds also differed in other changes, and most of the queue's were compiled incrementally.
 
+An idle machine then alternated 0.5.0 with `c9cf2b19`, which has the queue and also the other changes to the index and the search path, so it cannot isolate the queue. Three nodes shared 8 cores, with 1M tickets, 6 writes per 25 searches,
+and 128 connections each. Phases lasted 8 s. At 40,000 searches/s the counts include the driver's backlog, which drains for 1.5 s or more, so both builds' rates are overstated.
+
+| | 0.5.0 | `c9cf2b19` |
+|---|---|---|
+| CPU µs per search at 6,000/s | 513, 549, 510 | 493, 531, 535 |
+| At 12,000/s | 362, 451, 409 | 364, 396, 407 |
+| Search p99 at 12,000/s, ms | 32, 11, 11 | 39, 12, 12 |
+| 40,000/s offered: searches/s | 28,134; 21,460; 25,820 | 25,499; 25,700; 25,202 |
+| The same: refused writes | 2,798; 8,347; 3,678 | 0, 0, 0 |
+
+The difference is within the noise of 10%.
+
 The constants of these mechanisms fell from 61 to 32. Their lines stayed at about 1,670, and the runtime gained 150.
 
 ### Each change
