@@ -114,3 +114,6 @@ It lost by the target of twice the usual p99. Today's queue trades some of that 
 - A CPU quota below one core is invisible, so such a node keeps no headroom, and only the order protects the neighbors.
 - Reads by id take no slot at the leader, so only their entry node holds them back.
 - A slow node's requests wait for its own workers before they can be forwarded to a faster node. A search that will be forwarded should skip that wait.
+
+**A victim's timeout lowered the node's window.** A small tenant's write waited behind another's flood and timed out, which lowered the window of all tenants, so its next write got a 429.
+`test_write_flood_of_one_tenant_refuses_no_write_of_another` failed in 10 of 14 runs. A tenant with over half of the requests in progress now takes every reduction, and 12 of 12 runs passed.

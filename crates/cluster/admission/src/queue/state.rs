@@ -59,6 +59,8 @@ pub(super) struct QueueState {
     grants_since_tenant_flow: usize,
     /// All requests that this node coordinates.
     window: Window,
+    /// The tenant, and the index of its window, that has last had over half of those requests.
+    dominant_window: Option<(u64, usize)>,
     completions: RecentCount,
     timeouts: RecentCount,
     /// Until when an overload explains a timeout.
@@ -89,6 +91,7 @@ impl QueueState {
             has_waiters: false,
             grants_since_tenant_flow: 0,
             window: Window::default(),
+            dominant_window: None,
             completions: RecentCount::new(TARGET_DELAY),
             timeouts: RecentCount::new(TARGET_DELAY),
             overload_end: Instant::default(),
@@ -201,8 +204,12 @@ impl QueueState {
             flow.grants.record_event(now);
         }
         if let Some((tenant, index)) = tenant.zip(lane.get_window_index()) {
-            self.shares.get_account(tenant).windows[index].request_count += 1;
+            let own_window = &mut self.shares.get_account(tenant).windows[index];
+            own_window.request_count += 1;
             self.window.request_count += 1;
+            if own_window.request_count * 2 > self.window.request_count {
+                self.dominant_window = Some((tenant, index));
+            }
         }
         if let Some(tenant) = tenant {
             self.shares.begin_work(tenant, lane);
@@ -296,12 +303,19 @@ impl QueueState {
     }
 
     /// Lowers the node's window unless the timeout is an exception, or only that of `tenant` if it has over an eighth of
-    /// the requests and may be the cause. Returns whether the node is overloaded.
+    /// the requests and may be the cause. A tenant with over half of them is taken for the cause of every timeout. Returns
+    /// whether the node is overloaded.
     pub fn record_request_timeout(&mut self, tenant: u64, lane: Lane, bottleneck: Bottleneck) -> bool {
         let now = self.shares.now;
         self.timeouts.record_event(now);
         let is_frequent = self.timeouts.get_count(now) * MAX_REQUESTS_PER_TIMEOUT >= self.completions.get_count(now);
-        let own_window = &mut self.shares.get_account(tenant).windows[usize::from(lane == Lane::Write)];
+        let is_dominant = |&(tenant, index): &(u64, usize)| {
+            let account = self.shares.find_account(tenant);
+            account.is_some_and(|account| account.windows[index].request_count * 2 > self.window.request_count)
+        };
+        let (tenant, index) =
+            self.dominant_window.filter(is_dominant).unwrap_or((tenant, usize::from(lane == Lane::Write)));
+        let own_window = &mut self.shares.get_account(tenant).windows[index];
         let (window, min_limit) = match bottleneck {
             Bottleneck::Network => (&mut self.window, MIN_WINDOW),
             Bottleneck::Nodes if own_window.request_count * 8 > self.window.request_count => {
