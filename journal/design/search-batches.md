@@ -53,7 +53,35 @@ own search, whose check of the coverage is unchanged.
 
 ## Measurements
 
-The machine was shared, with a load average of about 100 on 32 cores. So these runs give counts and CPU times, but no latencies.
+### On a quiet machine
+
+Release 0.5.0 and `abb2b6f8` alternated three times on 32 AMD EPYC cores. The latter also has the new indexes, the fair queue and [node delays](node-delays.md), so no
+figure is the gain of batches alone. No run had a wrong answer.
+
+The test bed ran as `benchmarks/fan_out.py BINARY --runs 1 --node-cpus 0-15 --driver-cpus 16-19 --rate 2300`.
+
+| Per search | 0.5.0 | `abb2b6f8` |
+|---|---|---|
+| CPU time outside the index, µs | 3,857, 2,963, 3,995 | 1,751, 1,556, 1,577 |
+| All of the workers' CPU time, µs | 5,274, 4,093, 5,271 | 2,540, 2,302, 2,337 |
+| Forwarded to a slot | 46%, 84%, 33% | 97% in each |
+| Frames | 43.5, 15.6, 50.4 | 7.5, 7.1, 7.8 |
+| Mean latency on the entry node, ms | 15.0, 15.7, 13.6 | 15.3, 14.5, 13.9 |
+
+**The medians give 0.41 times the CPU time outside the index, but that overstates the gain at full size.** Release 0.5.0 kept leaving its slots here, because calls were often faster than its
+threshold. Against its run that used them most, the ratio is 0.53, which misses the target of 0.45.
+
+Three nodes on 8 cores had 200,000 documents, at 4,000 searches/s with writes. The ranges overlap.
+
+| | 0.5.0 | `abb2b6f8` |
+|---|---|---|
+| Median of a search, ms | 0.65, 0.70, 0.70 | 0.73, 0.68, 0.68 |
+| p99, ms | 1.66, 6.14, 2.24 | 1.98, 1.74, 1.81 |
+| CPU time per operation, µs | 534, 557, 574 | 584, 558, 555 |
+
+### On a shared machine
+
+The load average was about 100 on 32 cores. So these runs give counts and CPU times, but no latencies.
 
 **Three nodes** with 50,000 documents at 1,000 searches/s with writes ran beside release 0.5.0 on the same four cores. In three runs, an operation
 took 1,075, 662 and 844 µs against 1,063, 654 and 853. Such searches are local, and use no batch.
